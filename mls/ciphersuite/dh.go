@@ -1,0 +1,202 @@
+package ciphersuite
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cloudflare/circl/dh/x25519"
+	"github.com/cloudflare/circl/dh/x448"
+)
+
+// montgomeryCurve holds the little-endian constants that validate a u-coordinate.
+type montgomeryCurve struct {
+	prime []byte
+	// lowOrder lists the points of the curve and of its twist whose order
+	// divides the cofactor. Exactly these yield the all-zero shared secret.
+	lowOrder [][]byte
+}
+
+var (
+	curve25519Constants = montgomeryCurve{
+		prime: decodeHex("ed" + strings.Repeat("ff", 30) + "7f"),
+		lowOrder: [][]byte{
+			make([]byte, 32),
+			decodeHex("01" + strings.Repeat("00", 31)),
+			decodeHex("ec" + strings.Repeat("ff", 30) + "7f"),
+			decodeHex("e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800"),
+			decodeHex("5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157"),
+		},
+	}
+	curve448Constants = montgomeryCurve{
+		prime: decodeHex(strings.Repeat("ff", 28) + "fe" + strings.Repeat("ff", 27)),
+		lowOrder: [][]byte{
+			make([]byte, 56),
+			decodeHex("01" + strings.Repeat("00", 55)),
+			decodeHex(strings.Repeat("fe"+strings.Repeat("ff", 27), 2)),
+		},
+	}
+)
+
+func decodeHex(constant string) []byte { return mustSucceed(hex.DecodeString(constant)) }
+
+// mustSucceed unwraps the result of a call whose arguments are already validated.
+func mustSucceed[T any](value T, err error) T {
+	if err != nil {
+		panic(fmt.Sprintf("ciphersuite: validated input was rejected: %v", err))
+	}
+	return value
+}
+
+func checkKeySize(key []byte, expected int, cause error) error {
+	if len(key) != expected {
+		return fmt.Errorf("%w: got %d bytes, expected %d", cause, len(key), expected)
+	}
+	return nil
+}
+
+func (c *montgomeryCurve) validatePoint(point []byte) error {
+	if err := checkKeySize(point, len(c.prime), ErrInvalidPublicKey); err != nil {
+		return err
+	}
+	if !c.isReduced(point) {
+		return fmt.Errorf("%w: coordinate is not reduced", ErrInvalidPublicKey)
+	}
+	for _, lowOrder := range c.lowOrder {
+		if bytes.Equal(point, lowOrder) {
+			return fmt.Errorf("%w: point has low order", ErrInvalidPublicKey)
+		}
+	}
+	return nil
+}
+
+func (c *montgomeryCurve) isReduced(point []byte) bool {
+	for i, limit := range slices.Backward(c.prime) {
+		if point[i] != limit {
+			return point[i] < limit
+		}
+	}
+	return false
+}
+
+type x25519Group struct{}
+
+func (x25519Group) kemID() byte                { return 0x20 }
+func (x25519Group) privateKeySize() int        { return x25519.Size }
+func (x25519Group) generatePrivateKey() []byte { return generateRandomBytes(x25519.Size) }
+
+func (x25519Group) validatePrivateKey(private []byte) error {
+	return checkKeySize(private, x25519.Size, ErrInvalidPrivateKey)
+}
+
+func (x25519Group) validatePublicKey(public []byte) error {
+	return curve25519Constants.validatePoint(public)
+}
+
+func (x25519Group) multiply(scalars, points [][]byte) [][]byte {
+	products := make([][]byte, len(scalars))
+	for i, scalar := range scalars {
+		product := new(x25519.Key)
+		if points[i] == nil {
+			x25519.KeyGen(product, (*x25519.Key)(scalar))
+		} else {
+			x25519.Shared(product, (*x25519.Key)(scalar), (*x25519.Key)(points[i]))
+		}
+		products[i] = product[:]
+	}
+	return products
+}
+
+type x448Group struct{}
+
+func (x448Group) kemID() byte                { return 0x21 }
+func (x448Group) privateKeySize() int        { return x448.Size }
+func (x448Group) generatePrivateKey() []byte { return generateRandomBytes(x448.Size) }
+
+func (x448Group) validatePrivateKey(private []byte) error {
+	return checkKeySize(private, x448.Size, ErrInvalidPrivateKey)
+}
+
+func (x448Group) validatePublicKey(public []byte) error {
+	return curve448Constants.validatePoint(public)
+}
+
+func (x448Group) multiply(scalars, points [][]byte) [][]byte {
+	products := make([][]byte, len(scalars))
+	for i, scalar := range scalars {
+		product := new(x448.Key)
+		if points[i] == nil {
+			x448.KeyGen(product, (*x448.Key)(scalar))
+		} else {
+			x448.Shared(product, (*x448.Key)(scalar), (*x448.Key)(points[i]))
+		}
+		products[i] = product[:]
+	}
+	return products
+}
+
+type nistGroup struct {
+	curve      ecdh.Curve
+	id         byte
+	scalarSize int
+	// topByteMask clears the bits of a candidate above the size of the group order.
+	topByteMask byte
+}
+
+var (
+	p256Group = nistGroup{ecdh.P256(), 0x10, 32, 0xff}
+	p384Group = nistGroup{ecdh.P384(), 0x11, 48, 0xff}
+	p521Group = nistGroup{ecdh.P521(), 0x12, 66, 0x01}
+)
+
+func (g nistGroup) kemID() byte         { return g.id }
+func (g nistGroup) privateKeySize() int { return g.scalarSize }
+
+// acceptCandidate masks candidate in place and reports whether it is a private key.
+func (g nistGroup) acceptCandidate(candidate []byte) bool {
+	candidate[0] &= g.topByteMask
+	return g.validatePrivateKey(candidate) == nil
+}
+
+func (g nistGroup) generatePrivateKey() []byte {
+	for {
+		if candidate := generateRandomBytes(g.scalarSize); g.acceptCandidate(candidate) {
+			return candidate
+		}
+	}
+}
+
+// padScalar restores the leading zero bytes that some implementations omit.
+func (g nistGroup) padScalar(scalar []byte) []byte {
+	return append(make([]byte, max(0, g.scalarSize-len(scalar))), scalar...)
+}
+
+func (g nistGroup) validatePrivateKey(private []byte) error {
+	if _, err := g.curve.NewPrivateKey(g.padScalar(private)); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidPrivateKey, err)
+	}
+	return nil
+}
+
+func (g nistGroup) validatePublicKey(public []byte) error {
+	if _, err := g.curve.NewPublicKey(public); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidPublicKey, err)
+	}
+	return nil
+}
+
+func (g nistGroup) multiply(scalars, points [][]byte) [][]byte {
+	products := make([][]byte, len(scalars))
+	for i, scalar := range scalars {
+		private := mustSucceed(g.curve.NewPrivateKey(g.padScalar(scalar)))
+		if points[i] == nil {
+			products[i] = private.PublicKey().Bytes()
+		} else {
+			products[i] = mustSucceed(private.ECDH(mustSucceed(g.curve.NewPublicKey(points[i]))))
+		}
+	}
+	return products
+}

@@ -1,0 +1,106 @@
+package ciphersuite
+
+// dhGroup is the Diffie-Hellman group of a DHKEM (RFC 9180 section 4.1).
+type dhGroup interface {
+	kemID() byte
+	privateKeySize() int
+	validatePrivateKey(private []byte) error
+	validatePublicKey(public []byte) error
+	generatePrivateKey() []byte
+	// multiply returns scalars[i] times points[i] for each i: a public key
+	// where points[i] is nil, and otherwise a shared secret. The caller has
+	// validated every argument.
+	multiply(scalars, points [][]byte) [][]byte
+}
+
+// GenerateKeyPair returns a random HPKE key pair.
+func (s *Suite) GenerateKeyPair() KeyPair {
+	return s.DeriveKeyPair(generateRandomBytes(s.group.privateKeySize()))
+}
+
+// DeriveKeyPair is KEM.DeriveKeyPair (RFC 9180 section 7.1.3).
+func (s *Suite) DeriveKeyPair(ikm []byte) KeyPair { return s.DeriveKeyPairs([][]byte{ikm})[0] }
+
+// DeriveKeyPairs returns the result of DeriveKeyPair for each element of ikms.
+func (s *Suite) DeriveKeyPairs(ikms [][]byte) []KeyPair {
+	privateKeys := make([][]byte, len(ikms))
+	for i, ikm := range ikms {
+		privateKeys[i] = s.DerivePrivateKey(ikm)
+	}
+	pairs := make([]KeyPair, len(ikms))
+	for i, public := range s.group.multiply(privateKeys, make([][]byte, len(ikms))) {
+		pairs[i] = KeyPair{Private: privateKeys[i], Public: public}
+	}
+	return pairs
+}
+
+// DerivePrivateKey returns the private key of DeriveKeyPair without the cost of
+// computing the public key.
+func (s *Suite) DerivePrivateKey(ikm []byte) []byte {
+	secret := s.appendLabeledExtract(make([]byte, 0, maxHashSize), s.kemDomain, nil, "dkp_prk", ikm)
+	private := make([]byte, s.group.privateKeySize())
+	nist, needsRejectionSampling := s.group.(nistGroup)
+	if !needsRejectionSampling {
+		return s.expandLabeledInto(private, s.kemDomain, secret, "sk")
+	}
+	// A candidate is rejected with probability at most 2^-32.
+	for counter := range 256 {
+		s.expandLabeledInto(private, s.kemDomain, secret, "candidate", []byte{byte(counter)})
+		if nist.acceptCandidate(private) {
+			return private
+		}
+	}
+	panic("ciphersuite: 256 consecutive private key candidates were out of range")
+}
+
+// DerivePublicKey returns the HPKE public key of private.
+func (s *Suite) DerivePublicKey(private []byte) ([]byte, error) {
+	if err := s.group.validatePrivateKey(private); err != nil {
+		return nil, err
+	}
+	return s.group.multiply([][]byte{private}, [][]byte{nil})[0], nil
+}
+
+// ValidatePublicKey returns ErrInvalidPublicKey unless public is a canonically
+// encoded HPKE public key that is not of low order. Encryption to a key that
+// passes cannot fail. It performs no scalar multiplication.
+func (s *Suite) ValidatePublicKey(public []byte) error { return s.group.validatePublicKey(public) }
+
+// encapsulation holds the inputs of ExtractAndExpand (RFC 9180 section 4.1).
+type encapsulation struct {
+	dh, kemOutput, recipientKey []byte
+}
+
+// encapsulate runs Encap for each recipient, with independent ephemeral keys.
+func (s *Suite) encapsulate(recipients []Recipient) ([]encapsulation, error) {
+	count := len(recipients)
+	scalars, points := make([][]byte, 2*count), make([][]byte, 2*count)
+	for i, recipient := range recipients {
+		if err := s.group.validatePublicKey(recipient.PublicKey); err != nil {
+			return nil, err
+		}
+		ephemeral := s.group.generatePrivateKey()
+		scalars[i], scalars[count+i], points[i] = ephemeral, ephemeral, recipient.PublicKey
+	}
+	products := s.group.multiply(scalars, points)
+	results := make([]encapsulation, count)
+	for i := range results {
+		results[i] = encapsulation{dh: products[i], kemOutput: products[count+i], recipientKey: points[i]}
+	}
+	return results, nil
+}
+
+func (s *Suite) decapsulate(key KeyPair, kemOutput []byte) (encapsulation, error) {
+	if err := s.group.validatePrivateKey(key.Private); err != nil {
+		return encapsulation{}, err
+	}
+	if err := s.group.validatePublicKey(kemOutput); err != nil {
+		return encapsulation{}, err
+	}
+	scalars := [][]byte{key.Private}
+	if key.Public == nil {
+		key.Public = s.group.multiply(scalars, [][]byte{nil})[0]
+	}
+	dh := s.group.multiply(scalars, [][]byte{kemOutput})[0]
+	return encapsulation{dh: dh, kemOutput: kemOutput, recipientKey: key.Public}, nil
+}
