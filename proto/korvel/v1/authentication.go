@@ -1,0 +1,30 @@
+// Package korvelv1 is the public API of the delivery service: its messages, its gRPC services and
+// the few computations on which devices and nodes must agree.
+package korvelv1
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+)
+
+// BuildAuthenticationMessage returns the bytes that a device key signs to open a session of user on
+// the connection that sent challenge.
+func BuildAuthenticationMessage(challenge []byte, user string) []byte {
+	return appendFields([]byte("korvel authenticate v1"), challenge, []byte(user))
+}
+
+// ComputeSignInNonce returns the OIDC nonce that binds a token to action on the device deviceKey,
+// while the account's revocation count is revocationCount.
+func ComputeSignInNonce(action SignIn_Action, deviceKey []byte, revocationCount uint64, salt []byte) string {
+	prefix := binary.BigEndian.AppendUint64([]byte("korvel sign-in v1"), revocationCount)
+	digest := sha256.Sum256(appendFields(prefix, []byte(action.String()), deviceKey, salt))
+	return base64.RawURLEncoding.EncodeToString(digest[:])
+}
+
+func appendFields(output []byte, fields ...[]byte) []byte {
+	for _, field := range fields {
+		output = append(binary.AppendUvarint(output, uint64(len(field))), field...)
+	}
+	return output
+}

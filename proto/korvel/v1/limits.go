@@ -1,0 +1,19 @@
+package korvelv1
+
+// Size limits of the API. Larger input is refused with Error_TOO_LARGE.
+const (
+	// GroupIDBytes is the exact length of a group ID.
+	GroupIDBytes = 16
+	// MaxFrameBytes bounds one ClientFrame or ServerFrame.
+	MaxFrameBytes = 32 << 20
+	// MaxMessageBytes bounds one encrypted application message.
+	MaxMessageBytes = 256 << 10
+	// MaxNameBytes bounds a user name or a device name.
+	MaxNameBytes = 255
+	// MaxGroupMembers bounds the leaves of an outer group.
+	MaxGroupMembers = 8192
+	// MaxDevices bounds the active and linking devices of an account.
+	MaxDevices = 32
+	// MaxKeyPackagesPerUpload bounds one UploadKeyPackagesRequest.
+	MaxKeyPackagesPerUpload = 1024
+)
