@@ -843,6 +843,375 @@ func (x *LeaseGrant) GetResetSessions() bool {
 	return false
 }
 
+// DeviceState is the linearizable state of the device that a Caller names.
+type DeviceState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// DEVICE_REVOKED or ACCOUNT_DEACTIVATED.
+	Error *v1.Error `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// UNSPECIFIED for an unknown user or key.
+	State           v1.Device_State `protobuf:"varint,2,opt,name=state,proto3,enum=korvel.v1.Device_State" json:"state,omitempty"`
+	RevocationCount uint64          `protobuf:"varint,3,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	// The shard's lease cursor at the time of the read.
+	Cursor        uint64 `protobuf:"varint,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeviceState) Reset() {
+	*x = DeviceState{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeviceState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeviceState) ProtoMessage() {}
+
+func (x *DeviceState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeviceState.ProtoReflect.Descriptor instead.
+func (*DeviceState) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DeviceState) GetError() *v1.Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *DeviceState) GetState() v1.Device_State {
+	if x != nil {
+		return x.State
+	}
+	return v1.Device_State(0)
+}
+
+func (x *DeviceState) GetRevocationCount() uint64 {
+	if x != nil {
+		return x.RevocationCount
+	}
+	return 0
+}
+
+func (x *DeviceState) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+// Topic is a group ID, or the user name of an account.
+type Topic struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// For a group: the users whose read access is requested. May be empty.
+	Users         []string `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Topic) Reset() {
+	*x = Topic{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Topic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Topic) ProtoMessage() {}
+
+func (x *Topic) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Topic.ProtoReflect.Descriptor instead.
+func (*Topic) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Topic) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Topic) GetUsers() []string {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+// HeadsRequest holds topics of one shard.
+type HeadsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Topics        []*Topic               `protobuf:"bytes,1,rep,name=topics,proto3" json:"topics,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeadsRequest) Reset() {
+	*x = HeadsRequest{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeadsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeadsRequest) ProtoMessage() {}
+
+func (x *HeadsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeadsRequest.ProtoReflect.Descriptor instead.
+func (*HeadsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *HeadsRequest) GetTopics() []*Topic {
+	if x != nil {
+		return x.Topics
+	}
+	return nil
+}
+
+// HeadsResponse has one element of groups, or of accounts, for each requested topic, in order.
+type HeadsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Groups []*GroupHead           `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Updates without records and memberships, whose after_membership_version is membership_version.
+	Accounts      []*v1.AccountUpdate `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeadsResponse) Reset() {
+	*x = HeadsResponse{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeadsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeadsResponse) ProtoMessage() {}
+
+func (x *HeadsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeadsResponse.ProtoReflect.Descriptor instead.
+func (*HeadsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *HeadsResponse) GetGroups() []*GroupHead {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *HeadsResponse) GetAccounts() []*v1.AccountUpdate {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+type GroupHead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero for an unknown group.
+	HeadSequence uint64 `protobuf:"varint,1,opt,name=head_sequence,json=headSequence,proto3" json:"head_sequence,omitempty"`
+	// The sequence of the latest commit that removed a user, or an upper bound of it.
+	LastRemovalSequence uint64 `protobuf:"varint,2,opt,name=last_removal_sequence,json=lastRemovalSequence,proto3" json:"last_removal_sequence,omitempty"`
+	// For each of Topic.users, the last sequence that the user may read: UnlimitedSequence for a
+	// member, that of the removal for a former member, otherwise zero.
+	ReadableSequences []uint64 `protobuf:"varint,3,rep,packed,name=readable_sequences,json=readableSequences,proto3" json:"readable_sequences,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *GroupHead) Reset() {
+	*x = GroupHead{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupHead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupHead) ProtoMessage() {}
+
+func (x *GroupHead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupHead.ProtoReflect.Descriptor instead.
+func (*GroupHead) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GroupHead) GetHeadSequence() uint64 {
+	if x != nil {
+		return x.HeadSequence
+	}
+	return 0
+}
+
+func (x *GroupHead) GetLastRemovalSequence() uint64 {
+	if x != nil {
+		return x.LastRemovalSequence
+	}
+	return 0
+}
+
+func (x *GroupHead) GetReadableSequences() []uint64 {
+	if x != nil {
+		return x.ReadableSequences
+	}
+	return nil
+}
+
+type RenewalRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewalRequest) Reset() {
+	*x = RenewalRequest{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewalRequest) ProtoMessage() {}
+
+func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewalRequest.ProtoReflect.Descriptor instead.
+func (*RenewalRequest) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RenewalRequest) GetShardId() uint32 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+type Empty struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Empty) Reset() {
+	*x = Empty{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Empty) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Empty) ProtoMessage() {}
+
+func (x *Empty) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Empty.ProtoReflect.Descriptor instead.
+func (*Empty) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{20}
+}
+
 var File_internal_servicepb_service_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_service_proto_rawDesc = "" +
@@ -908,7 +1277,27 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x127\n" +
 	"\arevoked\x18\x02 \x03(\v2\x1d.korvel.service.RevokedDeviceR\arevoked\x12\x17\n" +
 	"\aterm_ms\x18\x03 \x01(\rR\x06termMs\x12%\n" +
-	"\x0ereset_sessions\x18\x04 \x01(\bR\rresetSessionsB*Z(korvel.example/korvel/internal/servicepbb\x06proto3"
+	"\x0ereset_sessions\x18\x04 \x01(\bR\rresetSessions\"\xa7\x01\n" +
+	"\vDeviceState\x12&\n" +
+	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\x12-\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
+	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\"/\n" +
+	"\x05Topic\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05users\x18\x02 \x03(\tR\x05users\"=\n" +
+	"\fHeadsRequest\x12-\n" +
+	"\x06topics\x18\x01 \x03(\v2\x15.korvel.service.TopicR\x06topics\"x\n" +
+	"\rHeadsResponse\x121\n" +
+	"\x06groups\x18\x01 \x03(\v2\x19.korvel.service.GroupHeadR\x06groups\x124\n" +
+	"\baccounts\x18\x02 \x03(\v2\x18.korvel.v1.AccountUpdateR\baccounts\"\x93\x01\n" +
+	"\tGroupHead\x12#\n" +
+	"\rhead_sequence\x18\x01 \x01(\x04R\fheadSequence\x122\n" +
+	"\x15last_removal_sequence\x18\x02 \x01(\x04R\x13lastRemovalSequence\x12-\n" +
+	"\x12readable_sequences\x18\x03 \x03(\x04R\x11readableSequences\"+\n" +
+	"\x0eRenewalRequest\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\rR\ashardId\"\a\n" +
+	"\x05EmptyB*Z(korvel.example/korvel/internal/servicepbb\x06proto3"
 
 var (
 	file_internal_servicepb_service_proto_rawDescOnce sync.Once
@@ -922,7 +1311,7 @@ func file_internal_servicepb_service_proto_rawDescGZIP() []byte {
 	return file_internal_servicepb_service_proto_rawDescData
 }
 
-var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_servicepb_service_proto_goTypes = []any{
 	(*Caller)(nil),              // 0: korvel.service.Caller
 	(*DeviceRequest)(nil),       // 1: korvel.service.DeviceRequest
@@ -938,28 +1327,42 @@ var file_internal_servicepb_service_proto_goTypes = []any{
 	(*LeaseRequest)(nil),        // 11: korvel.service.LeaseRequest
 	(*RevokedDevice)(nil),       // 12: korvel.service.RevokedDevice
 	(*LeaseGrant)(nil),          // 13: korvel.service.LeaseGrant
-	(*v1.Request)(nil),          // 14: korvel.v1.Request
-	(*v1.Error)(nil),            // 15: korvel.v1.Error
-	(*v1.Membership)(nil),       // 16: korvel.v1.Membership
-	(*v1.Record)(nil),           // 17: korvel.v1.Record
+	(*DeviceState)(nil),         // 14: korvel.service.DeviceState
+	(*Topic)(nil),               // 15: korvel.service.Topic
+	(*HeadsRequest)(nil),        // 16: korvel.service.HeadsRequest
+	(*HeadsResponse)(nil),       // 17: korvel.service.HeadsResponse
+	(*GroupHead)(nil),           // 18: korvel.service.GroupHead
+	(*RenewalRequest)(nil),      // 19: korvel.service.RenewalRequest
+	(*Empty)(nil),               // 20: korvel.service.Empty
+	(*v1.Request)(nil),          // 21: korvel.v1.Request
+	(*v1.Error)(nil),            // 22: korvel.v1.Error
+	(*v1.Membership)(nil),       // 23: korvel.v1.Membership
+	(*v1.Record)(nil),           // 24: korvel.v1.Record
+	(v1.Device_State)(0),        // 25: korvel.v1.Device.State
+	(*v1.AccountUpdate)(nil),    // 26: korvel.v1.AccountUpdate
 }
 var file_internal_servicepb_service_proto_depIdxs = []int32{
 	0,  // 0: korvel.service.DeviceRequest.caller:type_name -> korvel.service.Caller
-	14, // 1: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
+	21, // 1: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
 	2,  // 2: korvel.service.PrepareJoin.attempt:type_name -> korvel.service.JoinAttempt
 	3,  // 3: korvel.service.PrepareJoinRequest.joins:type_name -> korvel.service.PrepareJoin
-	15, // 4: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
-	16, // 5: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
+	22, // 4: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
+	23, // 5: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
 	2,  // 6: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
 	6,  // 7: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
 	2,  // 8: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
-	17, // 9: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
+	24, // 9: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
 	12, // 10: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	22, // 11: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
+	25, // 12: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
+	15, // 13: korvel.service.HeadsRequest.topics:type_name -> korvel.service.Topic
+	18, // 14: korvel.service.HeadsResponse.groups:type_name -> korvel.service.GroupHead
+	26, // 15: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_service_proto_init() }
@@ -973,7 +1376,7 @@ func file_internal_servicepb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_servicepb_service_proto_rawDesc), len(file_internal_servicepb_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,133 @@
+// Package servicepb defines the calls between gateways, account shards and group shards.
+package servicepb
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// UnlimitedSequence is the element of GroupHead.ReadableSequences for a current member.
+const UnlimitedSequence uint64 = math.MaxUint64
+
+// The methods of account shards and group shards. Their values are part of the protocol between nodes.
+const (
+	MethodDeviceRequest shard.Method = iota + 1
+	MethodGetHeads
+	MethodGetDeviceState
+	MethodRenewLease
+	MethodPrepareJoin
+	MethodReportMemberships
+	MethodResolveJoin
+	MethodEvict
+	MethodSubscribe
+
+	// FirstServiceMethod is the lowest value for a method that a service defines for itself.
+	FirstServiceMethod shard.Method = 32
+)
+
+// The typed form of each method.
+var (
+	// ServeDevice and GetHeads are served by both kinds of shard.
+	ServeDevice = NewStub[DeviceRequest, korvelv1.Response](MethodDeviceRequest)
+	GetHeads    = NewStub[HeadsRequest, HeadsResponse](MethodGetHeads)
+
+	// Served by account shards.
+	GetDeviceState    = NewStub[Caller, DeviceState](MethodGetDeviceState)
+	RenewLease        = NewStub[LeaseRequest, LeaseGrant](MethodRenewLease)
+	PrepareJoins      = NewStub[PrepareJoinRequest, PrepareJoinResponse](MethodPrepareJoin)
+	ReportMemberships = NewStub[MembershipReports, Empty](MethodReportMemberships)
+
+	// Served by group shards.
+	ResolveJoins = NewStub[ResolveJoinRequest, MembershipReports](MethodResolveJoin)
+	Evict        = NewStub[EvictRequest, Empty](MethodEvict)
+)
+
+// Message is a pointer to the generated message type T.
+type Message[T any] interface {
+	*T
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+// Stub encodes and decodes the request type In and the reply type Out of one shard method.
+type Stub[In, Out any, InPointer Message[In], OutPointer Message[Out]] struct {
+	Method shard.Method
+}
+
+// NewStub returns the Stub of method.
+func NewStub[In, Out any, InPointer Message[In], OutPointer Message[Out]](method shard.Method) Stub[In, Out, InPointer, OutPointer] {
+	return Stub[In, Out, InPointer, OutPointer]{Method: method}
+}
+
+// Call sends input to the leader of the shard id and waits for the reply.
+func (s Stub[In, Out, InPointer, OutPointer]) Call(ctx context.Context, router shard.Router, id shard.ID, input *In) (*Out, error) {
+	return shard.AwaitCallback(ctx, func(callback func(*Out, error)) { s.CallAsync(ctx, router, id, input, callback) })
+}
+
+// CallAsync is the callback form of Call. callback must not block.
+func (s Stub[In, Out, InPointer, OutPointer]) CallAsync(ctx context.Context, router shard.Router, id shard.ID, input *In, callback func(*Out, error)) {
+	payload, err := InPointer(input).MarshalVT()
+	if err != nil {
+		callback(nil, err)
+		return
+	}
+	router.CallAsync(ctx, id, s.Method, payload, func(reply []byte, err error) {
+		output := new(Out)
+		if err == nil {
+			err = OutPointer(output).UnmarshalVT(reply)
+		}
+		if err != nil {
+			output = nil
+		}
+		callback(output, err)
+	})
+}
+
+// Serve decodes request and calls handle, which must not block and must call reply exactly once.
+func (Stub[In, Out, InPointer, OutPointer]) Serve(request shard.Request, handle func(input *In, reply func(*Out, error))) {
+	input := new(In)
+	if err := InPointer(input).UnmarshalVT(request.Payload); err != nil {
+		request.Reply(nil, fmt.Errorf("decode payload of method %d: %w", request.Method, err))
+		return
+	}
+	handle(input, func(output *Out, err error) {
+		if err != nil {
+			request.Reply(nil, err)
+			return
+		}
+		request.Reply(OutPointer(output).MarshalVT())
+	})
+}
+
+// ServeInGoroutine decodes request and replies with the result of handle, which may block.
+func (s Stub[In, Out, InPointer, OutPointer]) ServeInGoroutine(request shard.Request, handle func(ctx context.Context, input *In) (*Out, error)) {
+	go s.Serve(request, func(input *In, reply func(*Out, error)) { reply(handle(request.Context, input)) })
+}
+
+// LocateAccount returns the shard that holds the account of user.
+func LocateAccount(layout shard.Layout, user string) shard.ID {
+	return layout.LocateKey(shard.KindAccount, []byte(user))
+}
+
+// LocateGroup returns the shard that holds the group groupID.
+func LocateGroup(layout shard.Layout, groupID []byte) shard.ID {
+	return layout.LocateKey(shard.KindGroup, groupID)
+}
+
+// The node methods that gateways serve.
+const (
+	NodeMethodRequestRenewal shard.Method = 300 + iota
+	NodeMethodPush
+)
+
+// RequestLeaseRenewal asks the gateway on node to renew its lease of the account shard id
+// immediately. The message may be lost, and for the local node its handler calls the router
+// before this function returns.
+func RequestLeaseRenewal(router shard.Router, node shard.NodeID, id shard.ID) {
+	payload, _ := (&RenewalRequest{ShardId: uint32(id)}).MarshalVT()
+	_ = router.SendToNode(node, NodeMethodRequestRenewal, payload)
+}
