@@ -1,0 +1,194 @@
+package store
+
+import (
+	"crypto/cipher"
+	"crypto/rand"
+	"database/sql"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"runtime"
+	"strings"
+	"sync"
+
+	"golang.org/x/crypto/chacha20poly1305"
+	"modernc.org/sqlite"
+	sqlite3 "modernc.org/sqlite/lib"
+)
+
+const (
+	// KeyBytes is the length of the key that encrypts an SQLite store.
+	KeyBytes      = chacha20poly1305.KeySize
+	formatVersion = 1
+	keyCheckLabel = "key check"
+)
+
+var (
+	// ErrWrongKey means that the store was created with another key.
+	ErrWrongKey = errors.New("the key does not decrypt the store")
+	// ErrInUse means that the store is already open, in this process or another.
+	ErrInUse = errors.New("the store is already open")
+	// ErrClosed is returned by Write after Close.
+	ErrClosed = errors.New("store: closed")
+)
+
+// SQLite is a Store in one SQLite file. Values are encrypted and bound to their keys; keys are not
+// encrypted. A replaced or deleted value leaves the files about a second later, and at Close.
+type SQLite struct {
+	aead         cipher.AEAD
+	lock         *sql.DB
+	database     *sql.DB
+	getStatement *sql.Stmt
+	writes       chan pendingWrite
+	closing      chan struct{}
+	closeOnce    sync.Once
+	writer       sync.WaitGroup
+}
+
+// OpenSQLite opens or creates the store at path. key is KeyBytes random bytes that the application
+// keeps elsewhere, such as in the operating system's keychain.
+func OpenSQLite(path string, key []byte) (*SQLite, error) {
+	aead, err := chacha20poly1305.NewX(key)
+	if err != nil {
+		return nil, fmt.Errorf("store: key has %d bytes, expected %d", len(key), KeyBytes)
+	}
+	s := &SQLite{aead: aead, writes: make(chan pendingWrite), closing: make(chan struct{})}
+	if s.lock, err = acquireLock(path + "-lock"); err != nil {
+		return nil, fmt.Errorf("store: open %s: %w", path, err)
+	}
+	s.database, err = openDatabase(path, "busy_timeout(10000)", "journal_mode(WAL)", "synchronous(FULL)", "secure_delete(ON)")
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("store: open %s: %w", path, err), s.lock.Close())
+	}
+	if err := s.initialize(); err != nil {
+		return nil, errors.Join(fmt.Errorf("store: open %s: %w", path, err), s.Close())
+	}
+	s.writer.Go(s.runWriter)
+	return s, nil
+}
+
+func openDatabase(path string, pragmas ...string) (*sql.DB, error) {
+	// SQLite would create the file world-readable. O_EXCL avoids closing a descriptor of an
+	// existing file, which would release this process's POSIX locks on it.
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if err == nil {
+		err = file.Close()
+	}
+	if err != nil && !errors.Is(err, os.ErrExist) {
+		return nil, err
+	}
+	return sql.Open("sqlite", "file:"+url.PathEscape(path)+"?"+url.Values{"_pragma": pragmas}.Encode())
+}
+
+// acquireLock uses an exclusively locked database as a portable lock file.
+func acquireLock(path string) (*sql.DB, error) {
+	lock, err := openDatabase(path, "locking_mode(EXCLUSIVE)", "journal_mode(OFF)", "synchronous(OFF)")
+	if err != nil {
+		return nil, err
+	}
+	if _, err = lock.Exec("BEGIN EXCLUSIVE; COMMIT"); err == nil {
+		return lock, nil
+	}
+	if cause, ok := errors.AsType[*sqlite.Error](err); ok && cause.Code() == sqlite3.SQLITE_BUSY {
+		err = ErrInUse
+	}
+	return nil, errors.Join(err, lock.Close())
+}
+
+// initialize creates the schema of a new file, and checks the format version and the key.
+func (s *SQLite) initialize() error {
+	connectionCount := min(runtime.GOMAXPROCS(0), 4) + 1
+	s.database.SetMaxOpenConns(connectionCount)
+	s.database.SetMaxIdleConns(connectionCount)
+	var version int
+	err := s.database.QueryRow("PRAGMA user_version").Scan(&version)
+	switch {
+	case err != nil:
+	case version == 0:
+		_, err = s.database.Exec(fmt.Sprintf(`BEGIN;
+			CREATE TABLE entries (key BLOB PRIMARY KEY, value BLOB NOT NULL);
+			CREATE TABLE key_check AS SELECT x'%x' AS value;
+			PRAGMA user_version = %d;
+			COMMIT`, s.encryptValue(keyCheckLabel, nil), formatVersion))
+	case version != formatVersion:
+		err = fmt.Errorf("format version is %d, this program reads version %d", version, formatVersion)
+	}
+	if err != nil {
+		return err
+	}
+	var keyCheck []byte
+	if err := s.database.QueryRow("SELECT value FROM key_check").Scan(&keyCheck); err != nil {
+		return err
+	}
+	if _, err := s.decryptValue(keyCheckLabel, keyCheck); err != nil {
+		return ErrWrongKey
+	}
+	s.getStatement, err = s.database.Prepare("SELECT value FROM entries WHERE key = ?")
+	return err
+}
+
+func (s *SQLite) encryptValue(key string, value []byte) []byte {
+	nonce := make([]byte, s.aead.NonceSize(), s.aead.NonceSize()+len(value)+s.aead.Overhead())
+	rand.Read(nonce)
+	return s.aead.Seal(nonce, nonce, value, []byte(key))
+}
+
+func (s *SQLite) decryptValue(key string, sealed []byte) ([]byte, error) {
+	if size := s.aead.NonceSize(); len(sealed) >= size {
+		if value, err := s.aead.Open(sealed[size:size], sealed[:size], sealed[size:], []byte(key)); err == nil {
+			return value, nil
+		}
+	}
+	return nil, fmt.Errorf("store: the value of key %q is corrupt", key)
+}
+
+// Get implements Store.
+func (s *SQLite) Get(key string) ([]byte, error) {
+	var sealed []byte
+	if err := s.getStatement.QueryRow([]byte(key)).Scan(&sealed); errors.Is(err, sql.ErrNoRows) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("store: read key %q: %w", key, err)
+	}
+	return s.decryptValue(key, sealed)
+}
+
+// Scan implements Store.
+func (s *SQLite) Scan(prefix string, visit func(key string, value []byte) error) error {
+	entries, err := s.readEntries(prefix)
+	if err != nil {
+		return fmt.Errorf("store: scan prefix %q: %w", prefix, err)
+	}
+	return visitEntries(entries, visit)
+}
+
+func (s *SQLite) readEntries(prefix string) ([]Change, error) {
+	rows, err := s.database.Query("SELECT key, value FROM entries WHERE key >= ? ORDER BY key", []byte(prefix))
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	var entries []Change
+	for rows.Next() {
+		var entry Change
+		if err := rows.Scan(&entry.Key, &entry.Value); err != nil {
+			return nil, err
+		}
+		if !strings.HasPrefix(entry.Key, prefix) {
+			break
+		}
+		if entry.Value, err = s.decryptValue(entry.Key, entry.Value); err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry)
+	}
+	return entries, rows.Err()
+}
+
+// Close implements Store. Closing the last connection makes SQLite delete the write-ahead log.
+func (s *SQLite) Close() error {
+	s.closeOnce.Do(func() { close(s.closing) })
+	s.writer.Wait()
+	return errors.Join(s.database.Close(), s.lock.Close())
+}

@@ -1,0 +1,100 @@
+package store
+
+import (
+	"fmt"
+	"time"
+)
+
+// purgeDelay is how long superseded pages, which may hold consumed secrets, stay in the files.
+const purgeDelay = time.Second
+
+type pendingWrite struct {
+	changes []Change
+	result  chan error
+}
+
+// Write implements Store. Concurrent calls share one transaction and one fsync.
+func (s *SQLite) Write(changes []Change) error {
+	write := pendingWrite{changes, make(chan error, 1)}
+	select {
+	case s.writes <- write:
+	case <-s.closing:
+		return ErrClosed
+	}
+	if err := <-write.result; err != nil {
+		return fmt.Errorf("store: write: %w", err)
+	}
+	return nil
+}
+
+func (s *SQLite) runWriter() {
+	purge := time.After(purgeDelay) // a crash may have left a write-ahead log
+	for {
+		select {
+		case first := <-s.writes:
+			batch := s.collectBatch(first)
+			err := s.commitBatch(batch)
+			for _, write := range batch {
+				write.result <- err
+			}
+			if purge == nil {
+				purge = time.After(purgeDelay)
+			}
+		case <-purge:
+			if purge = nil; !s.truncateLog() {
+				purge = time.After(purgeDelay)
+			}
+		case <-s.closing:
+			return
+		}
+	}
+}
+
+// truncateLog moves the write-ahead log into the database and reports whether the log is now empty.
+func (s *SQLite) truncateLog() bool {
+	var isBusy bool
+	var logPages, movedPages int
+	err := s.database.QueryRow("PRAGMA wal_checkpoint(TRUNCATE)").Scan(&isBusy, &logPages, &movedPages)
+	return err == nil && !isBusy
+}
+
+func (s *SQLite) collectBatch(first pendingWrite) []pendingWrite {
+	batch := []pendingWrite{first}
+	for {
+		select {
+		case write := <-s.writes:
+			batch = append(batch, write)
+		default:
+			return batch
+		}
+	}
+}
+
+func (s *SQLite) commitBatch(batch []pendingWrite) error {
+	transaction, err := s.database.Begin()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = transaction.Rollback() }()
+	set, err := transaction.Prepare("INSERT INTO entries VALUES (?, ?) ON CONFLICT DO UPDATE SET value = excluded.value")
+	if err != nil {
+		return err
+	}
+	remove, err := transaction.Prepare("DELETE FROM entries WHERE key = ?")
+	if err != nil {
+		return err
+	}
+	for _, write := range batch {
+		for _, change := range write.changes {
+			if change.Value == nil {
+				_, err = remove.Exec([]byte(change.Key))
+			} else {
+				_, err = set.Exec([]byte(change.Key), s.encryptValue(change.Key, change.Value))
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return transaction.Commit()
+}

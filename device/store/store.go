@@ -1,0 +1,44 @@
+// Package store holds a device's state: an ordered key-value store in memory or in an encrypted
+// SQLite file.
+package store
+
+// Change sets Key to Value, or deletes Key when Value is nil.
+type Change struct {
+	Key   string
+	Value []byte
+}
+
+// Store is an ordered key-value store that is safe for concurrent use. Keys may hold any bytes.
+// Callers must not modify a value that they have passed or received.
+type Store interface {
+	// Get returns the value of key, or nil if key is absent.
+	Get(key string) ([]byte, error)
+	// Scan visits the keys that start with prefix in ascending order, until visit returns an error.
+	// visit may call the Store.
+	Scan(prefix string, visit func(key string, value []byte) error) error
+	// Write applies changes in order, atomically and durably.
+	Write(changes []Change) error
+	Close() error
+}
+
+// Copy writes every entry of source to destination in one transaction.
+func Copy(destination, source Store) error {
+	var changes []Change
+	err := source.Scan("", func(key string, value []byte) error {
+		changes = append(changes, Change{key, value})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return destination.Write(changes)
+}
+
+func visitEntries(entries []Change, visit func(key string, value []byte) error) error {
+	for _, entry := range entries {
+		if err := visit(entry.Key, entry.Value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
