@@ -1,0 +1,187 @@
+// Package transport connects devices to the delivery service. A Client keeps one connection to some
+// node, fails over when that node stops serving, and batches the requests of all its sessions.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// ErrClosed is returned by calls on a closed Client or Session.
+var ErrClosed = errors.New("transport: closed")
+
+// Config describes how to reach the service.
+type Config struct {
+	// Addresses are the host:port addresses of the nodes. The first one tried is chosen at random.
+	Addresses []string
+	// TLS verifies the nodes. Nil uses the system's roots.
+	TLS *tls.Config
+	// DialContext replaces the default TCP dialer.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Observe, if set, is called after every transmission of a request. It must not block.
+	Observe func(Attempt)
+}
+
+// Attempt is one transmission of a request and its result.
+type Attempt struct {
+	User      string
+	DeviceKey []byte
+	Address   string
+	Request   *korvelv1.Request
+	// Response holds an OUTCOME_UNKNOWN error if the connection or the context ended first.
+	Response   *korvelv1.Response
+	Start, End time.Time
+}
+
+// Client is a self-repairing connection to the service. It is safe for concurrent use.
+type Client struct {
+	config  Config
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	stopped chan struct{}
+
+	mutex         sync.RWMutex
+	current       *connection
+	changed       chan struct{} // closed when current is replaced
+	lastError     error
+	sessions      map[uint32]*Session
+	lastSessionID uint32
+}
+
+// Dial returns a Client that connects in the background.
+func Dial(config Config) *Client {
+	if config.DialContext == nil {
+		config.DialContext = (&net.Dialer{}).DialContext
+	}
+	c := &Client{
+		config:   config,
+		stopped:  make(chan struct{}),
+		changed:  make(chan struct{}),
+		sessions: map[uint32]*Session{},
+	}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	if len(config.Addresses) == 0 {
+		c.cancel(errors.New("transport: Config.Addresses is empty"))
+	}
+	go c.maintainConnection()
+	return c
+}
+
+// Close ends all sessions and the connection.
+func (c *Client) Close() {
+	c.cancel(ErrClosed)
+	<-c.stopped
+}
+
+// Reconnect drops the connection and dials the next node. Call it when the network changes.
+func (c *Client) Reconnect() {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if c.current != nil {
+		c.current.cancel(errors.New("reconnect requested"))
+	}
+}
+
+func (c *Client) maintainConnection() {
+	defer close(c.stopped)
+	addresses := c.config.Addresses
+	readTimeout := minReadTimeout
+	failureCount := 0
+	for index := rand.IntN(1 << 20); c.ctx.Err() == nil; index++ {
+		address := addresses[index%len(addresses)]
+		conn, err := dialConnection(c.ctx, c.config, address, readTimeout)
+		if err == nil {
+			start := time.Now()
+			c.setConnection(conn, nil)
+			err = conn.run(c.dispatchPushes, readTimeout)
+			if time.Since(start) > time.Second {
+				failureCount = 0
+			}
+			if time.Since(start) > 2*maxReadTimeout {
+				readTimeout = minReadTimeout
+			}
+		}
+		if errors.Is(err, errReadTimeout) {
+			// The cause may be a slow link instead of a failed node.
+			readTimeout = min(readTimeout*3/2, maxReadTimeout)
+		}
+		c.setConnection(nil, fmt.Errorf("node %s: %w", address, err))
+		if failureCount++; failureCount >= len(addresses) {
+			sleep(c.ctx, computeBackoff(failureCount/len(addresses)))
+		}
+	}
+}
+
+// setConnection publishes conn after queueing every session's authentication on it.
+func (c *Client) setConnection(conn *connection, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if conn != nil {
+		for _, session := range c.sessions {
+			session.authenticate(conn, 0)
+		}
+	}
+	c.current, c.lastError = conn, err
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+func (c *Client) getSession(id uint32) *Session {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.sessions[id]
+}
+
+func (c *Client) dispatchPushes(frame *korvelv1.ServerFrame) {
+	for _, update := range frame.AccountUpdates {
+		for _, id := range update.SessionIds {
+			if session := c.getSession(id); session != nil && session.handler.AccountUpdate != nil {
+				session.handler.AccountUpdate(update)
+			}
+		}
+	}
+	for _, update := range frame.GroupUpdates {
+		for _, id := range update.SessionIds {
+			if session := c.getSession(id); session != nil && session.handler.GroupUpdate != nil {
+				session.handler.GroupUpdate(update)
+			}
+		}
+	}
+	for _, end := range frame.SessionEnds {
+		switch session := c.getSession(end.SessionId); {
+		case session == nil:
+		case end.Error == nil || end.Error.Code.IsRetryable():
+			session.Reauthenticate()
+		default:
+			session.end(end.Error)
+		}
+	}
+}
+
+// computeBackoff returns a jittered delay that doubles with attemptCount up to 480 ms.
+func computeBackoff(attemptCount int) time.Duration {
+	return addJitter(10 * time.Millisecond << min(attemptCount, 5))
+}
+
+func computeRetryDelay(refusal *korvelv1.Error, attemptCount int) time.Duration {
+	return max(computeBackoff(attemptCount), addJitter(time.Duration(refusal.RetryAfterMs)*time.Millisecond))
+}
+
+func addJitter(delay time.Duration) time.Duration {
+	return delay + rand.N(delay/2+1)
+}
+
+func sleep(ctx context.Context, delay time.Duration) {
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,92 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	healthInterval = 250 * time.Millisecond
+	// A silent node is pinged after busyPingDelay if a response is due, else after idlePingDelay.
+	busyPingDelay = 500 * time.Millisecond
+	idlePingDelay = 10 * time.Second
+	// The read timeout is how long a ping or a dial may go unanswered.
+	minReadTimeout = 2 * time.Second
+	maxReadTimeout = 15 * time.Second
+	// unavailableTimeout is how long a node may refuse requests while it serves none.
+	unavailableTimeout = 2 * time.Second
+)
+
+var (
+	errReadTimeout     = errors.New("read timeout")
+	errNodeUnavailable = errors.New("the node answers every request as unavailable")
+)
+
+// health holds what a connection has observed since the last check.
+type health struct {
+	hasRead    atomic.Bool
+	hasServed  atomic.Bool
+	hasRefused atomic.Bool
+}
+
+func (h *health) recordResponse(response *korvelv1.Response) {
+	switch response.GetError().GetCode() {
+	case korvelv1.Error_UNAVAILABLE, korvelv1.Error_OUTCOME_UNKNOWN:
+		h.hasRefused.Store(true)
+	default:
+		h.hasServed.Store(true)
+	}
+}
+
+// monitoredSocket counts any received byte as liveness, so a large frame on a slow link is no failure.
+type monitoredSocket struct {
+	net.Conn
+	health *health
+}
+
+func (s monitoredSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	s.health.hasRead.Store(true)
+	return count, err
+}
+
+// monitorHealth ends the connection when its node is silent or partitioned from the cluster. It sums
+// ticks instead of reading the clock, so that a suspension of this process is not a node failure.
+func (c *connection) monitorHealth(readTimeout time.Duration) {
+	var silentFor, unansweredFor, unavailableFor time.Duration
+	for sleep(c.ctx, healthInterval); c.ctx.Err() == nil; sleep(c.ctx, healthInterval) {
+		silentFor += healthInterval
+		switch {
+		case c.health.hasRead.Swap(false):
+			silentFor, unansweredFor = 0, 0
+		case unansweredFor >= readTimeout:
+			c.cancel(errReadTimeout)
+		case unansweredFor > 0:
+			unansweredFor += healthInterval
+		case silentFor >= c.getPingDelay():
+			c.enqueue(&korvelv1.Request{Body: &korvelv1.Request_Ping{Ping: &korvelv1.PingRequest{}}}, true)
+			unansweredFor = healthInterval
+		}
+		switch hasRefused := c.health.hasRefused.Swap(false); {
+		case c.health.hasServed.Swap(false):
+			unavailableFor = 0
+		case hasRefused && unavailableFor >= unavailableTimeout:
+			c.cancel(errNodeUnavailable)
+		case hasRefused || unavailableFor > 0:
+			unavailableFor += healthInterval
+		}
+	}
+}
+
+func (c *connection) getPingDelay() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.pending) > 0 {
+		return busyPingDelay
+	}
+	return idlePingDelay
+}

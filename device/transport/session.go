@@ -1,0 +1,224 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// Handler receives a session's events. Every field is optional. A callback must not block, and must
+// not modify its argument, which other sessions share.
+type Handler struct {
+	// Connected follows every successful authentication. Subscriptions must then be renewed.
+	Connected     func(*korvelv1.Hello, *korvelv1.AuthenticateResponse)
+	GroupUpdate   func(*korvelv1.GroupUpdate)
+	AccountUpdate func(*korvelv1.AccountUpdate)
+	// Ended reports that the service has refused the session permanently.
+	Ended func(error)
+}
+
+// Session is one device's authenticated use of a Client. It is safe for concurrent use.
+type Session struct {
+	client  *Client
+	id      uint32
+	user    string
+	key     ed25519.PrivateKey
+	handler Handler
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+}
+
+type priorityKey struct{}
+
+// WithPriority returns a context whose calls are sent ahead of other queued calls.
+func WithPriority(ctx context.Context) context.Context {
+	return context.WithValue(ctx, priorityKey{}, true)
+}
+
+// OpenSession returns a session that authenticates as user's device key on every connection.
+func (c *Client) OpenSession(user string, key ed25519.PrivateKey, handler Handler) *Session {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lastSessionID++
+	s := &Session{client: c, id: c.lastSessionID, user: user, key: key, handler: handler}
+	s.ctx, s.cancel = context.WithCancelCause(c.ctx)
+	c.sessions[s.id] = s
+	if c.current != nil {
+		s.authenticate(c.current, 0)
+	}
+	return s
+}
+
+// Reauthenticate opens the session again, ahead of any later call. A device needs this after it
+// becomes active.
+func (s *Session) Reauthenticate() {
+	s.reauthenticate(nil, 0)
+}
+
+// reauthenticate authenticates on the current connection, unless expected is another connection.
+func (s *Session) reauthenticate(expected *connection, attemptCount int) {
+	s.client.mutex.RLock()
+	defer s.client.mutex.RUnlock()
+	if conn := s.client.current; conn != nil && s.ctx.Err() == nil && (expected == nil || expected == conn) {
+		s.authenticate(conn, attemptCount)
+	}
+}
+
+// authenticate queues an authentication on conn and handles its response in the background.
+func (s *Session) authenticate(conn *connection, attemptCount int) {
+	request := &korvelv1.Request{SessionId: s.id, Body: &korvelv1.Request_Authenticate{
+		Authenticate: &korvelv1.AuthenticateRequest{
+			User:      s.user,
+			DeviceKey: s.getPublicKey(),
+			Signature: ed25519.Sign(s.key, korvelv1.BuildAuthenticationMessage(conn.hello.Challenge, s.user)),
+		},
+	}}
+	start := time.Now()
+	reply := conn.enqueue(request, true)
+	go func() {
+		response := conn.waitForResponse(s.ctx, reply)
+		s.observeAttempt(conn, request, response, start)
+		switch refusal := response.GetError(); {
+		case s.ctx.Err() != nil:
+		case refusal.GetCode().IsRetryable():
+			sleep(conn.ctx, computeRetryDelay(refusal, attemptCount))
+			s.reauthenticate(conn, attemptCount+1)
+		case refusal != nil:
+			s.end(refusal)
+		case s.handler.Connected != nil:
+			s.handler.Connected(conn.hello, response.GetAuthenticate())
+		}
+	}()
+}
+
+func (s *Session) getPublicKey() []byte {
+	return s.key[ed25519.SeedSize:]
+}
+
+func (s *Session) observeAttempt(conn *connection, request *korvelv1.Request, response *korvelv1.Response, start time.Time) {
+	if observe := s.client.config.Observe; observe != nil {
+		observe(Attempt{s.user, s.getPublicKey(), conn.address, request, response, start, time.Now()})
+	}
+}
+
+// Close ends the session. The Client stays open.
+func (s *Session) Close() {
+	s.unregister(ErrClosed)
+}
+
+func (s *Session) end(cause error) {
+	if s.unregister(cause) && s.handler.Ended != nil {
+		s.handler.Ended(cause)
+	}
+}
+
+// unregister ends the session with cause and reports whether it was still open.
+func (s *Session) unregister(cause error) bool {
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	if s.client.sessions[s.id] == nil {
+		return false
+	}
+	delete(s.client.sessions, s.id)
+	s.cancel(cause)
+	if conn := s.client.current; conn != nil {
+		body := &korvelv1.Request_CloseSession{CloseSession: &korvelv1.CloseSessionRequest{}}
+		conn.enqueue(&korvelv1.Request{SessionId: s.id, Body: body}, false)
+	}
+	return true
+}
+
+// WaitForHello returns the connected node's Hello, waiting for a connection if there is none.
+func (s *Session) WaitForHello(ctx context.Context) (*korvelv1.Hello, error) {
+	conn, err := s.waitForConnection(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return conn.hello, nil
+}
+
+func (s *Session) waitForConnection(ctx context.Context) (*connection, error) {
+	for {
+		s.client.mutex.RLock()
+		conn, changed, lastError := s.client.current, s.client.changed, s.client.lastError
+		s.client.mutex.RUnlock()
+		switch {
+		case s.ctx.Err() != nil:
+			return nil, context.Cause(s.ctx)
+		case ctx.Err() != nil:
+			return nil, errors.Join(context.Cause(ctx), lastError)
+		case conn != nil && conn.ctx.Err() == nil:
+			return conn, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+// Call sends request, and repeats it after retryable errors until ctx or the session ends. A refusal
+// is a *korvelv1.Error. If Call stops while a transmission may have been applied, the error's code
+// is OUTCOME_UNKNOWN.
+func (s *Session) Call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
+	var lastRefusal error
+	for attemptCount := 0; ; attemptCount++ {
+		conn, err := s.waitForConnection(ctx)
+		if err != nil {
+			return nil, errors.Join(lastRefusal, err)
+		}
+		response, refusal := s.transmit(ctx, conn, request)
+		isUnknown := korvelv1.GetErrorCode(lastRefusal) == korvelv1.Error_OUTCOME_UNKNOWN
+		switch {
+		case refusal == nil:
+			return response, nil
+		case isUnknown && isSessionRefusal(refusal.Code):
+			// This refusal says nothing about the earlier transmission.
+			return nil, errors.Join(lastRefusal, refusal)
+		case !refusal.Code.IsRetryable():
+			return nil, refusal
+		case !isUnknown:
+			lastRefusal = refusal
+		}
+		if refusal.Code == korvelv1.Error_OUTCOME_UNKNOWN && request.GetSend() != nil {
+			request = request.CloneVT()
+			request.GetSend().IsRetry = true
+		}
+		if conn.ctx.Err() == nil {
+			sleep(ctx, computeRetryDelay(refusal, attemptCount))
+		}
+	}
+}
+
+func isSessionRefusal(code korvelv1.Error_Code) bool {
+	return code == korvelv1.Error_DEVICE_REVOKED || code == korvelv1.Error_ACCOUNT_DEACTIVATED
+}
+
+// CallOnce sends request once, with no retry.
+func (s *Session) CallOnce(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
+	conn, err := s.waitForConnection(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response, refusal := s.transmit(ctx, conn, request)
+	if refusal != nil {
+		return nil, refusal
+	}
+	return response, nil
+}
+
+func (s *Session) transmit(ctx context.Context, conn *connection, request *korvelv1.Request) (*korvelv1.Response, *korvelv1.Error) {
+	const maxRequestBytes = korvelv1.MaxFrameBytes - 2*targetFrameBytes
+	if size := request.SizeVT(); size > maxRequestBytes {
+		return nil, korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "request has %d bytes, the limit is %d", size, maxRequestBytes)
+	}
+	envelope := &korvelv1.Request{SessionId: s.id, GroupId: request.GroupId, Body: request.Body}
+	start := time.Now()
+	response := conn.waitForResponse(ctx, conn.enqueue(envelope, ctx.Value(priorityKey{}) != nil))
+	s.observeAttempt(conn, envelope, response, start)
+	return response, response.GetError()
+}
