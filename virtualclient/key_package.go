@@ -1,0 +1,266 @@
+package virtualclient
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"korvel.example/korvel/mls"
+	"korvel.example/korvel/mls/ciphersuite"
+	"korvel.example/korvel/mls/wire"
+)
+
+// MaxKeyPackagesPerUpload is the largest number of KeyPackages in one batch.
+const MaxKeyPackagesPerUpload = 1024
+
+// outerSuite is the cipher suite of the KeyPackages and groups that a Keyring creates.
+var outerSuite = ciphersuite.Default()
+
+// keyPackageMaterial is what every sibling retains for an outstanding
+// KeyPackage. It is immutable once it is in an Epoch.
+type keyPackageMaterial struct {
+	ref        string
+	suite      *ciphersuite.Suite
+	leaf       mls.LeafIndex
+	generation uint32
+	index      uint32
+	extensions mls.Extensions
+	seed       []byte
+}
+
+func newKeyPackageMaterial(suite *ciphersuite.Suite, operation *Operation, operationSecret []byte, index uint32) *keyPackageMaterial {
+	return &keyPackageMaterial{
+		suite: suite, leaf: operation.Leaf, generation: operation.Generation, index: index,
+		seed: importSecret(suite, operationSecret, "vc key package seed", appendUint32(appendSuite(nil, suite), index)),
+	}
+}
+
+func (m *keyPackageMaterial) deriveKeys() (initKey, encryptionKey mls.KeyPair) {
+	keys := m.suite.DeriveKeyPairs([][]byte{m.suite.DeriveSecret(m.seed, "Init Key"), m.suite.DeriveSecret(m.seed, "Encryption Key")})
+	return keys[0], keys[1]
+}
+
+func (m *keyPackageMaterial) isLastResort() bool {
+	return (&mls.KeyPackage{Extensions: m.extensions}).IsLastResort()
+}
+
+// KeyPackageOptions describes a batch of KeyPackages.
+type KeyPackageOptions struct {
+	// Count is the number of single-use KeyPackages.
+	Count int
+	// LastResort appends one last-resort KeyPackage to the batch.
+	LastResort bool
+	// Lifetime defaults to that of package mls.
+	Lifetime mls.Lifetime
+}
+
+// KeyPackageBatch is the result of one OperationKeyPackage generation.
+type KeyPackageBatch struct {
+	KeyPackages []*mls.KeyPackage
+	// Upload is the draft's KeyPackageUpload. It contains no secret. Siblings
+	// must process it before any Welcome that uses the batch.
+	Upload []byte
+}
+
+// CreateKeyPackages derives a batch, retains its seeds and consumes generation.
+func (k *Keyring) CreateKeyPackages(generation Generation, options KeyPackageOptions) (*KeyPackageBatch, error) {
+	total := options.Count
+	if options.LastResort {
+		total++
+	}
+	if options.Count < 0 || total < 1 || total > MaxKeyPackagesPerUpload {
+		return nil, fmt.Errorf("%w: batch of %d KeyPackages, expected 1 to %d", ErrMalformed, total, MaxKeyPackagesPerUpload)
+	}
+	epoch, operation, err := k.beginOperation(generation, OperationKeyPackage)
+	if err != nil {
+		return nil, err
+	}
+	secret, err := epoch.deriveOperationSecret(operation, nil)
+	if err != nil {
+		return nil, err
+	}
+	batch := &KeyPackageBatch{KeyPackages: make([]*mls.KeyPackage, total)}
+	upload := keyPackageUpload{operation, make([]*keyPackageMaterial, total)}
+	for index := range total {
+		material := newKeyPackageMaterial(outerSuite, operation, secret, uint32(index))
+		info := derivationInfo{epoch: epoch, operation: operation, source: mls.LeafSourceKeyPackage, keyPackageIndex: material.index}
+		keyPackage, err := material.signKeyPackage(info, options.Lifetime, index == options.Count)
+		if err != nil {
+			return nil, err
+		}
+		material.ref, material.extensions = string(keyPackage.Ref()), keyPackage.Extensions
+		batch.KeyPackages[index], upload.materials[index] = keyPackage, material
+	}
+	epoch.retainUpload(upload)
+	batch.Upload = upload.marshal()
+	return batch, nil
+}
+
+func (m *keyPackageMaterial) signKeyPackage(info derivationInfo, lifetime mls.Lifetime, isLastResort bool) (*mls.KeyPackage, error) {
+	initKey, encryptionKey := m.deriveKeys()
+	leaf, err := info.buildLeafOptions(encryptionKey)
+	if err != nil {
+		return nil, err
+	}
+	leaf.Lifetime = lifetime
+	keyPackage, _, err := mls.NewKeyPackage(m.suite, mls.KeyPackageOptions{Leaf: leaf, InitKey: initKey, LastResort: isLastResort})
+	return keyPackage, err
+}
+
+// ProcessKeyPackageUpload retains the seeds of a sibling's batch and consumes
+// its generation. It does nothing if that generation is already consumed.
+func (k *Keyring) ProcessKeyPackageUpload(data []byte) error {
+	upload, err := decode("KeyPackageUpload", data, readKeyPackageUpload)
+	if err != nil {
+		return err
+	}
+	epoch, err := k.requireEpoch(upload.operation.EpochID)
+	if err != nil {
+		return err
+	}
+	secret, err := epoch.deriveOperationSecret(upload.operation, nil)
+	if errors.Is(err, ErrGenerationConsumed) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, material := range upload.materials {
+		material.seed = newKeyPackageMaterial(material.suite, upload.operation, secret, material.index).seed
+	}
+	epoch.retainUpload(upload)
+	return nil
+}
+
+func (e *Epoch) retainUpload(upload keyPackageUpload) {
+	e.modify(func() {
+		if e.consumeGenerationLocked(upload.operation) {
+			for _, material := range upload.materials {
+				e.keyPackages[material.ref] = material
+			}
+		}
+	})
+}
+
+// DropKeyPackages deletes the seeds of all KeyPackages of an epoch, last resort included.
+func (k *Keyring) DropKeyPackages(epochID []byte) {
+	if epoch := k.FindEpoch(epochID); epoch != nil {
+		epoch.modify(func() { epoch.keyPackages = map[string]*keyPackageMaterial{} })
+	}
+}
+
+// listKeyPackages returns the materials in a fixed order. The caller holds the
+// lock or has exclusive access to e.
+func (e *Epoch) listKeyPackages() []*keyPackageMaterial {
+	return slices.SortedFunc(maps.Values(e.keyPackages), func(a, b *keyPackageMaterial) int { return cmp.Compare(a.ref, b.ref) })
+}
+
+func (e *Epoch) findWelcomeMaterial(welcome *mls.Welcome) *keyPackageMaterial {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, secrets := range welcome.Secrets {
+		if material := e.keyPackages[string(secrets.NewMember)]; material != nil && material.suite == welcome.Suite {
+			return material
+		}
+	}
+	return nil
+}
+
+// OpenedWelcome is a decrypted Welcome to an outer group.
+type OpenedWelcome struct {
+	// GroupInfo identifies the tree that Join needs. Join verifies it.
+	GroupInfo *mls.GroupInfo
+
+	config        *mls.Config
+	opened        *mls.OpenedWelcome
+	epoch         *Epoch
+	material      *keyPackageMaterial
+	encryptionKey mls.KeyPair
+}
+
+// OpenWelcome decrypts a Welcome addressed to a KeyPackage of any sibling.
+func (k *Keyring) OpenWelcome(welcome *mls.Welcome) (*OpenedWelcome, error) {
+	for _, epoch := range k.Epochs() {
+		material := epoch.findWelcomeMaterial(welcome)
+		if material == nil {
+			continue
+		}
+		initKey, encryptionKey := material.deriveKeys()
+		opened, err := mls.OpenWelcome(welcome, []byte(material.ref), initKey.Private, nil)
+		if err != nil {
+			return nil, err
+		}
+		return &OpenedWelcome{opened.GroupInfo, k.config, opened, epoch, material, encryptionKey}, nil
+	}
+	return nil, fmt.Errorf("%w: none of the Welcome's %d recipients is retained", ErrUnknownKeyPackage, len(welcome.Secrets))
+}
+
+// Join enters the group. A nil tree selects the GroupInfo's ratchet_tree extension.
+func (w *OpenedWelcome) Join(tree *mls.Tree) (*Joined, error) {
+	group, err := w.opened.Join(w.config, tree, w.encryptionKey, w.epoch.signingKey.Private)
+	if err != nil {
+		return nil, err
+	}
+	leaf, err := group.OwnLeaf()
+	if err != nil {
+		return nil, err
+	}
+	if id, _ := LeafEpochID(leaf); !bytes.Equal(id, w.epoch.id) || !bytes.Equal(leaf.SignatureKey, w.epoch.signingKey.Public) {
+		return nil, fmt.Errorf("%w: KeyPackage leaf does not match inner epoch %d", ErrForeignLeaf, w.epoch.number)
+	}
+	operation := &Operation{w.epoch.id, OperationKeyPackage, w.material.leaf, w.material.generation, []byte(w.material.ref)}
+	return &Joined{Group: group, Operation: operation, LastResort: w.material.isLastResort()}, nil
+}
+
+// keyPackageUpload is the draft's KeyPackageUpload.
+type keyPackageUpload struct {
+	operation *Operation
+	materials []*keyPackageMaterial
+}
+
+func (u keyPackageUpload) marshal() []byte {
+	out := appendUint32(appendUint32(wire.AppendVector(nil, u.operation.EpochID), u.operation.Leaf), u.operation.Generation)
+	return appendList(out, u.materials, appendKeyPackageInfo)
+}
+
+func readKeyPackageUpload(d *decoder) keyPackageUpload {
+	operation := &Operation{EpochID: d.readVector(), Type: OperationKeyPackage, Leaf: d.readLeafIndex(), Generation: d.readUint32()}
+	upload := keyPackageUpload{operation: operation}
+	seenIndexes := map[uint32]bool{}
+	d.readList(func() {
+		d.require(len(upload.materials) < MaxKeyPackagesPerUpload, "more than %d KeyPackages", MaxKeyPackagesPerUpload)
+		material := readKeyPackageInfo(d)
+		d.require(!seenIndexes[material.index], "duplicate key_package_index %d", material.index)
+		seenIndexes[material.index] = true
+		material.leaf, material.generation = operation.Leaf, operation.Generation
+		upload.materials = append(upload.materials, material)
+	})
+	return upload
+}
+
+func appendKeyPackageInfo(dst []byte, m *keyPackageMaterial) []byte {
+	dst = appendUint32(appendSuite(wire.AppendVector(dst, []byte(m.ref)), m.suite), m.index)
+	return append(dst, m.extensions.Marshal()...)
+}
+
+func readKeyPackageInfo(d *decoder) *keyPackageMaterial {
+	m := &keyPackageMaterial{ref: string(d.readVector()), suite: d.readSuite(), index: d.readUint32(), extensions: d.readExtensions()}
+	m.checkRef(d)
+	return m
+}
+
+func (m *keyPackageMaterial) checkRef(d *decoder) {
+	d.require(len(m.ref) == m.suite.HashSize(), "KeyPackageRef has %d bytes, expected %d", len(m.ref), m.suite.HashSize())
+}
+
+func appendStoredKeyPackage(dst []byte, m *keyPackageMaterial) []byte {
+	return wire.AppendVector(appendUint32(appendUint32(appendKeyPackageInfo(dst, m), m.leaf), m.generation), m.seed)
+}
+
+func readStoredKeyPackage(d *decoder) *keyPackageMaterial {
+	m := readKeyPackageInfo(d)
+	m.leaf, m.generation, m.seed = d.readLeafIndex(), d.readUint32(), d.readSecret(m.suite.HashSize())
+	return m
+}

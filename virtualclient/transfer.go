@@ -1,0 +1,232 @@
+package virtualclient
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"korvel.example/korvel/mls"
+	"korvel.example/korvel/mls/wire"
+)
+
+// transferLabel is the inner group's MLS-Exporter label for SealTransfer.
+const transferLabel = "korvel state transfer"
+
+// Transfer is the draft's NewEmulatorClientState: the secrets that a new or
+// resynchronised device cannot derive. It can only be encoded under encryption,
+// by InnerChange.Transfer or SealTransfer. The zero value carries nothing.
+type Transfer struct {
+	Groups          []*TransferredGroup
+	ApplicationData []byte
+	epochs          []*Epoch
+}
+
+// TransferredGroup is one outer group in a Transfer.
+type TransferredGroup struct {
+	GroupID         []byte
+	ApplicationData []byte
+	// Context is nil if the recipient must join by external commit.
+	Context *mls.GroupContext
+	secrets *mls.MemberSecrets
+}
+
+// BeginTransfer returns a snapshot of the epochs, credentials and KeyPackage
+// seeds. Call it before reading the groups to add: a secret that is consumed in
+// the snapshot is then already reflected in their state.
+func (k *Keyring) BeginTransfer() *Transfer {
+	epochs := k.Epochs()
+	for index, epoch := range epochs {
+		epochs[index] = epoch.cloneForTransfer()
+	}
+	return &Transfer{epochs: epochs}
+}
+
+// AddGroup adds the current epoch of group, without its tree (the draft's variant A).
+func (t *Transfer) AddGroup(group *mls.Group, applicationData []byte) {
+	t.Groups = append(t.Groups, &TransferredGroup{group.Context().GroupID, applicationData, group.Context(), group.ExportSecrets()})
+}
+
+// AddGroupID adds a group that the recipient joins by external commit (variant B).
+func (t *Transfer) AddGroupID(groupID, applicationData []byte) {
+	t.Groups = append(t.Groups, &TransferredGroup{GroupID: groupID, ApplicationData: applicationData})
+}
+
+// ApplyTransfer adds the epochs of transfer that the keyring does not hold.
+func (k *Keyring) ApplyTransfer(transfer *Transfer) {
+	for _, epoch := range transfer.epochs {
+		k.AddEpoch(epoch.cloneForTransfer())
+	}
+}
+
+// ImportGroup combines a transferred group with the tree of its Context.
+func (k *Keyring) ImportGroup(transferred *TransferredGroup, tree *mls.Tree) (*mls.Group, error) {
+	if transferred.secrets == nil {
+		return nil, fmt.Errorf("%w: group %x was transferred without state", ErrMalformed, transferred.GroupID)
+	}
+	return mls.ImportGroup(k.config, transferred.Context, tree, transferred.secrets)
+}
+
+// SealTransfer encrypts transfer for all members of the inner group's current
+// epoch. The caller first checks that none of them is revoked. Each call derives
+// a key from a random salt, so a restored or cloned device cannot reuse a nonce.
+func (g *InnerGroup) SealTransfer(transfer *Transfer) ([]byte, error) {
+	salt := innerSuite.RandomSecret()
+	key, nonce, err := g.deriveTransferKey(salt)
+	if err != nil {
+		return nil, err
+	}
+	ciphertext, err := innerSuite.Seal(key, nonce, nil, transfer.marshal())
+	if err != nil {
+		return nil, err
+	}
+	return appendVectors(binary.BigEndian.AppendUint64([]byte{formatVersion}, g.group.Epoch()), salt, ciphertext), nil
+}
+
+// OpenTransfer reverses SealTransfer. It returns mls.ErrWrongEpoch unless g is
+// in the epoch in which the transfer was sealed.
+func (g *InnerGroup) OpenTransfer(data []byte) (*Transfer, error) {
+	type sealedTransfer struct {
+		epoch            uint64
+		salt, ciphertext []byte
+	}
+	sealed, err := decode("sealed transfer", data, func(d *decoder) sealedTransfer {
+		d.readVersion()
+		return sealedTransfer{d.readUint64(), d.readSecret(innerSuite.HashSize()), d.readVector()}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if sealed.epoch != g.group.Epoch() {
+		return nil, fmt.Errorf("%w: transfer is for inner epoch %d, expected %d", mls.ErrWrongEpoch, sealed.epoch, g.group.Epoch())
+	}
+	key, nonce, err := g.deriveTransferKey(sealed.salt)
+	if err != nil {
+		return nil, err
+	}
+	plaintext, err := innerSuite.Open(key, nonce, nil, sealed.ciphertext)
+	if err != nil {
+		return nil, fmt.Errorf("%w: sealed transfer: %w", mls.ErrDecrypt, err)
+	}
+	return parseTransfer(plaintext, g.group.Epoch())
+}
+
+func (g *InnerGroup) deriveTransferKey(salt []byte) (key, nonce []byte, err error) {
+	secret, err := g.group.ExportSecret(transferLabel, salt, innerSuite.KeySize()+innerSuite.NonceSize())
+	if err != nil {
+		return nil, nil, err
+	}
+	return secret[:innerSuite.KeySize()], secret[innerSuite.KeySize():], nil
+}
+
+// marshal returns the NewEmulatorClientState encoding.
+func (t *Transfer) marshal() []byte {
+	var activeKeyPackages, retainedMaterial []byte
+	for _, epoch := range t.epochs {
+		for _, material := range epoch.listKeyPackages() {
+			position := material.marshalPosition(epoch.id)
+			activeKeyPackages = append(wire.AppendVector(activeKeyPackages, []byte(material.ref)), position...)
+			activeKeyPackages = append(activeKeyPackages, material.extensions.Marshal()...)
+			retainedMaterial = wire.AppendVector(append(retainedMaterial, position...), material.seed)
+		}
+	}
+	// Operation secrets are deleted once used; signing_key_material carries the
+	// private key of each active leaf instead.
+	var retainedOperationSecrets []byte
+	out := appendVectors(nil, t.marshalApplicationMaterial(), activeKeyPackages, retainedMaterial, retainedOperationSecrets)
+	return appendList(appendList(out, t.epochs, appendRetainedEpoch), t.Groups, appendGroupState)
+}
+
+// parseTransfer decodes a NewEmulatorClientState received in innerEpoch.
+func parseTransfer(data []byte, innerEpoch uint64) (*Transfer, error) {
+	return decode("NewEmulatorClientState", data, func(d *decoder) *Transfer {
+		t := &Transfer{}
+		applicationMaterial := d.readVector()
+		materialsByEpoch := readTransferredKeyPackages(d)
+		d.readVector() // retained_operation_secrets
+		d.readList(func() {
+			epoch := readRetainedEpoch(d)
+			d.require(epoch.number <= innerEpoch, "derivation epoch %d follows inner epoch %d", epoch.number, innerEpoch)
+			for _, material := range materialsByEpoch[string(epoch.id)] {
+				epoch.keyPackages[material.ref] = material
+			}
+			delete(materialsByEpoch, string(epoch.id))
+			t.epochs = append(t.epochs, epoch)
+		})
+		d.require(len(materialsByEpoch) == 0, "a KeyPackage refers to an absent derivation epoch")
+		d.readList(func() { t.Groups = append(t.Groups, readGroupState(d)) })
+		_, err := decode("signing_key_material", applicationMaterial, t.readApplicationMaterial)
+		d.setError(err)
+		return t
+	})
+}
+
+// marshalApplicationMaterial returns signing_key_material, the one field that
+// the draft leaves to the application. Its entries follow the order of
+// retained_vc_epochs and higher_level_groups.
+func (t *Transfer) marshalApplicationMaterial() []byte {
+	out := wire.AppendVector([]byte{formatVersion}, t.ApplicationData)
+	for _, epoch := range t.epochs {
+		out = appendSigningMaterial(out, epoch)
+	}
+	for _, group := range t.Groups {
+		if out = wire.AppendVector(out, group.ApplicationData); group.secrets != nil {
+			out = appendUint32(out, group.secrets.OwnIndex)
+			out = appendVectors(out, group.secrets.SignatureKey, group.secrets.EncryptionKey, group.Context.Marshal())
+		}
+	}
+	return out
+}
+
+func (t *Transfer) readApplicationMaterial(d *decoder) *Transfer {
+	d.readVersion()
+	t.ApplicationData = d.readVector()
+	for _, epoch := range t.epochs {
+		readSigningMaterial(d, epoch)
+	}
+	for _, group := range t.Groups {
+		if group.ApplicationData = d.readVector(); group.secrets != nil {
+			group.secrets.OwnIndex, group.secrets.SignatureKey, group.secrets.EncryptionKey = d.readLeafIndex(), d.readVector(), d.readVector()
+			group.Context = readEmbedded(d, mls.ParseGroupContext)
+			d.require(d.err != nil || string(group.Context.GroupID) == string(group.GroupID), "group_id differs from that of its GroupContext")
+		}
+	}
+	return t
+}
+
+// marshalPosition returns the fields that KeyPackageDerivationInfo and
+// RetainedKeyPackageMaterial have in common.
+func (m *keyPackageMaterial) marshalPosition(epochID []byte) []byte {
+	out := wire.AppendVector(appendSuite(nil, m.suite), epochID)
+	return appendUint32(appendUint32(appendUint32(out, m.leaf), m.generation), m.index)
+}
+
+func (m *keyPackageMaterial) readPosition(d *decoder) (epochID []byte) {
+	m.suite, epochID = d.readSuite(), d.readVector()
+	m.leaf, m.generation, m.index = d.readLeafIndex(), d.readUint32(), d.readUint32()
+	return epochID
+}
+
+// readTransferredKeyPackages joins active_key_packages with
+// retained_key_package_material, and groups the result by epoch_id.
+func readTransferredKeyPackages(d *decoder) map[string][]*keyPackageMaterial {
+	withoutSeed := map[string]*keyPackageMaterial{}
+	d.readList(func() {
+		material := &keyPackageMaterial{ref: string(d.readVector())}
+		epochID := material.readPosition(d)
+		material.checkRef(d)
+		material.extensions = d.readExtensions()
+		withoutSeed[string(material.marshalPosition(epochID))] = material
+	})
+	materialsByEpoch := map[string][]*keyPackageMaterial{}
+	d.readList(func() {
+		var retained keyPackageMaterial
+		epochID := retained.readPosition(d)
+		position, seed := string(retained.marshalPosition(epochID)), d.readSecret(retained.suite.HashSize())
+		if material := withoutSeed[position]; material != nil {
+			material.seed = seed
+			materialsByEpoch[string(epochID)] = append(materialsByEpoch[string(epochID)], material)
+			delete(withoutSeed, position)
+		}
+	})
+	d.require(len(withoutSeed) == 0, "%d KeyPackages have no seed", len(withoutSeed))
+	return materialsByEpoch
+}
