@@ -1,0 +1,119 @@
+package mls
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"korvel.example/korvel/mls/ciphersuite"
+)
+
+// Cache shares results that depend only on public data between the groups of one
+// process: validated trees, the public outcome of commits, and valid signatures.
+// It never holds a secret. All Configs that share a Cache must have equivalent
+// Identity and ValidateCredential functions. It is safe for concurrent use.
+type Cache struct {
+	trees      *memoTable[*Tree]
+	commits    *memoTable[*commitOutcome]
+	signatures *memoTable[struct{}]
+}
+
+// NewCache returns a cache that keeps about maxEntries results of each kind.
+func NewCache(maxEntries int) *Cache {
+	return &Cache{newMemoTable[*Tree](maxEntries), newMemoTable[*commitOutcome](maxEntries), newMemoTable[struct{}](maxEntries)}
+}
+
+// FindTree returns the validated tree of context, or nil. c may be nil.
+func (c *Cache) FindTree(context *GroupContext) *Tree {
+	if c == nil {
+		return nil
+	}
+	tree, _ := c.trees.find(newCacheKey(context.Marshal()))
+	return tree
+}
+
+func (c *Cache) memoizeTree(context *GroupContext, compute func() (*Tree, error)) (*Tree, error) {
+	if c == nil {
+		return compute()
+	}
+	return c.trees.memoize(newCacheKey(context.Marshal()), compute)
+}
+
+func (c *Cache) verifySignature(suite *ciphersuite.Suite, publicKey []byte, label string, content, signature []byte) error {
+	if c == nil {
+		return suite.VerifyWithLabel(publicKey, label, content, signature)
+	}
+	domain := append(appendUint16(make([]byte, 0, 32), suite.ID()), label...)
+	_, err := c.signatures.memoize(newCacheKey(domain, publicKey, content, signature), func() (struct{}, error) {
+		return struct{}{}, suite.VerifyWithLabel(publicKey, label, content, signature)
+	})
+	return err
+}
+
+type cacheKey [sha256.Size]byte
+
+func newCacheKey(fields ...[]byte) (key cacheKey) {
+	digest := sha256.New()
+	for _, field := range fields {
+		digest.Write(binary.BigEndian.AppendUint64(key[:0], uint64(len(field))))
+		digest.Write(field)
+	}
+	digest.Sum(key[:0])
+	return key
+}
+
+const memoShardCount = 32
+
+// memoTable is a sharded LRU table of successful results. Concurrent callers with
+// the same key wait for one computation.
+type memoTable[V any] [memoShardCount]*lru.Cache[cacheKey, *memoEntry[V]]
+
+type memoEntry[V any] struct {
+	computation sync.WaitGroup
+	value       V
+	succeeded   bool
+}
+
+func newMemoTable[V any](maxEntries int) *memoTable[V] {
+	var table memoTable[V]
+	for i := range table {
+		// New fails only for a size below 1.
+		table[i], _ = lru.New[cacheKey, *memoEntry[V]](max(maxEntries/memoShardCount, 1))
+	}
+	return &table
+}
+
+func (t *memoTable[V]) find(key cacheKey) (value V, found bool) {
+	entry, found := t[key[0]%memoShardCount].Get(key)
+	if !found {
+		return value, false
+	}
+	entry.computation.Wait()
+	return entry.value, entry.succeeded
+}
+
+// memoize returns the result for key. A failure is not shared, because it may
+// depend on the caller's input or storage rather than on key.
+func (t *memoTable[V]) memoize(key cacheKey, compute func() (V, error)) (_ V, err error) {
+	shard := t[key[0]%memoShardCount]
+	var entry *memoEntry[V]
+	for isTaken := true; isTaken; {
+		if value, found := t.find(key); found {
+			return value, nil
+		}
+		entry = &memoEntry[V]{}
+		entry.computation.Add(1)
+		isTaken, _ = shard.ContainsOrAdd(key, entry)
+	}
+	defer func() {
+		if !entry.succeeded {
+			shard.Remove(key)
+		}
+		entry.computation.Done()
+	}()
+	entry.value, err = compute()
+	entry.succeeded = err == nil
+	return entry.value, err
+}

@@ -1,0 +1,54 @@
+package mls
+
+import (
+	"fmt"
+	"time"
+
+	"korvel.example/korvel/mls/ciphersuite"
+)
+
+// Config is the application's policy. One value can serve any number of groups
+// and must not be modified after its first use. A nil *Config is the zero Config.
+type Config struct {
+	// Identity extracts the application's identifier of a member. Identities are
+	// unique in a tree, a leaf can be replaced only by one of the same identity, and
+	// Tree.FindLeaf searches by it. A nil function or empty result disables all three.
+	Identity func(Credential) []byte
+	// ValidateCredential is called for each leaf that enters a tree, possibly from
+	// several goroutines. previous is the leaf that an Update proposal, an update
+	// path or an external commit replaces, or nil. If the function is nil, the
+	// application must validate credentials by other means.
+	ValidateCredential func(leaf, previous *LeafNode) error
+	// Cache optionally shares public results between the groups of one process.
+	Cache *Cache
+	// MaxPastEpochs is the number of previous epochs whose application messages can
+	// still be decrypted.
+	MaxPastEpochs int
+	// Now is the clock for KeyPackage lifetimes; the default is time.Now. Only
+	// VerifyKeyPackage and the sender of an Add check them, so that receivers agree
+	// on the validity of a commit whenever they process it.
+	Now func() time.Time
+}
+
+var defaultConfig Config
+
+func (c *Config) orDefault() *Config {
+	if c == nil {
+		return &defaultConfig
+	}
+	return c
+}
+
+func (c *Config) readClock() time.Time {
+	if c.Now == nil {
+		return time.Now()
+	}
+	return c.Now()
+}
+
+func (c *Config) verifySignature(suite *ciphersuite.Suite, publicKey []byte, label string, content, signature []byte) error {
+	if err := c.Cache.verifySignature(suite, publicKey, label, content, signature); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrSignature, label, err)
+	}
+	return nil
+}

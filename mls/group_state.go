@@ -1,0 +1,78 @@
+package mls
+
+import (
+	"bytes"
+	"fmt"
+
+	"korvel.example/korvel/mls/wire"
+)
+
+const groupStateFormatVersion = 0x51
+
+// MarshalState encodes everything but the tree, for trusted and confidential
+// storage. The size is O(log n) plus a constant for each sender seen in a
+// retained epoch. Consumed secrets are not included.
+func (g *Group) MarshalState() []byte {
+	dst := g.public.appendState(append(make([]byte, 0, 1024+384*len(g.pastEpochs)), groupStateFormatVersion))
+	dst = wire.AppendVector(wire.AppendVector(appendUint32(dst, g.ownIndex), g.signatureKey.Private), g.signatureKey.Public)
+	dst = append(appendNodeSecrets(dst, g.privateKeys), g.schedule.secrets...)
+	dst = g.schedule.exporterTree.appendTo(g.schedule.secretTree.appendTo(dst))
+	return appendList(dst, g.pastEpochs, pastEpoch.appendTo)
+}
+
+// LoadGroup decodes the output of [Group.MarshalState]. It checks that tree has the
+// stored tree hash, but performs no cryptographic operation and loads no subtree.
+func LoadGroup(config *Config, state []byte, tree *Tree) (*Group, error) {
+	return parse("group state", state, func(d *decoder) *Group {
+		d.readFormatVersion(groupStateFormatVersion)
+		g := readPublicState(d, config, tree).newNonMember()
+		if d.err != nil {
+			return nil
+		}
+		g.ownIndex = LeafIndex(d.readUint32())
+		g.signatureKey = KeyPair{Private: d.readSecret(), Public: d.readSecret()}
+		g.privateKeys = readNodeSecrets(d)
+		secrets := bytes.Clone(d.readBytes(int(secretKindCount) * g.suite().HashSize()))
+		g.schedule = keySchedule{secrets, readSecretNode(d, tree.depth), readSecretNode(d, exporterTreeDepth)}
+		d.readList(func() { g.pastEpochs = append(g.pastEpochs, readPastEpoch(d)) })
+		if err := g.checkPrivateKeyNodes(); err != nil {
+			d.setError(err)
+		}
+		return g
+	})
+}
+
+// checkPrivateKeyNodes checks the order that Group.privateKeys documents.
+func (g *Group) checkPrivateKeyNodes() error {
+	if uint32(g.ownIndex) >= g.Tree().LeafCount() || len(g.privateKeys) == 0 || g.privateKeys[0].Node.level() != 0 {
+		return fmt.Errorf("%w: own leaf %d is outside the tree or has no private key", ErrMalformed, g.ownIndex)
+	}
+	previousLevel := -1
+	for _, key := range g.privateKeys {
+		level := key.Node.level()
+		if level <= previousLevel || level > g.Tree().depth || key.Node != g.ownIndex.ancestor(level) {
+			return fmt.Errorf("%w: private key of node %d is repeated or not above leaf %d", ErrMalformed, key.Node, g.ownIndex)
+		}
+		previousLevel = level
+	}
+	return nil
+}
+
+func (p pastEpoch) appendTo(dst []byte) []byte {
+	dst = appendUint32(wire.AppendVector(p.context.appendTo(dst), p.senderDataSecret), p.ownIndex)
+	dst = p.secretTree.appendTo(append(dst, p.treeDepth))
+	return appendList(dst, p.replacedLeaves, func(leaf replacedLeaf, dst []byte) []byte {
+		return wire.AppendVector(appendUint32(dst, leaf.index), leaf.content)
+	})
+}
+
+func readPastEpoch(d *decoder) (past pastEpoch) {
+	context := readGroupContext(d)
+	past.context, past.senderDataSecret, past.ownIndex = new(context.clone()), d.readSecret(), LeafIndex(d.readUint32())
+	depth := d.readDepth()
+	past.treeDepth, past.secretTree = uint8(depth), readSecretNode(d, depth)
+	d.readList(func() {
+		past.replacedLeaves = append(past.replacedLeaves, replacedLeaf{LeafIndex(d.readUint32()), bytes.Clone(d.readVector())})
+	})
+	return past
+}

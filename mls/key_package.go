@@ -1,0 +1,129 @@
+package mls
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"korvel.example/korvel/mls/ciphersuite"
+	"korvel.example/korvel/mls/wire"
+)
+
+// KeyPackage lets a member add a client that is offline (RFC 9420 section 10).
+type KeyPackage struct {
+	Suite      *ciphersuite.Suite
+	InitKey    []byte
+	Leaf       *LeafNode
+	Extensions Extensions
+	Signature  []byte
+}
+
+// KeyPackageOptions describes a new KeyPackage.
+type KeyPackageOptions struct {
+	Leaf LeafOptions
+	// InitKey defaults to a random key.
+	InitKey    KeyPair
+	Extensions Extensions
+	// LastResort adds the last_resort_key_package component.
+	LastResort bool
+}
+
+// KeyPackageSecrets holds the private keys of a KeyPackage.
+type KeyPackageSecrets struct{ InitKey, EncryptionKey, SignatureKey []byte }
+
+// NewKeyPackage creates and signs a KeyPackage.
+func NewKeyPackage(suite *ciphersuite.Suite, options KeyPackageOptions) (*KeyPackage, *KeyPackageSecrets, error) {
+	leaf, err := newOwnLeaf(suite, options.Leaf, LeafSourceKeyPackage)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := leaf.sign(suite, nil, 0); err != nil {
+		return nil, nil, err
+	}
+	if options.InitKey.Private == nil {
+		options.InitKey = suite.GenerateKeyPair()
+	}
+	initKey, err := completeKeyPair(options.InitKey, suite.DerivePublicKey)
+	if err != nil {
+		return nil, nil, fmt.Errorf("KeyPackageOptions.InitKey: %w", err)
+	}
+	keyPackage := &KeyPackage{Suite: suite, InitKey: initKey.Public, Leaf: leaf.LeafNode, Extensions: options.Extensions}
+	if options.LastResort {
+		keyPackage.Extensions = keyPackage.Extensions.WithComponent(ComponentLastResort, nil)
+	}
+	if keyPackage.Signature, err = signWithLabel(suite, leaf.signatureKeyPair, "KeyPackageTBS", keyPackage.marshalTBS()); err != nil {
+		return nil, nil, err
+	}
+	return keyPackage, &KeyPackageSecrets{initKey.Private, leaf.encryptionKeyPair.Private, leaf.signatureKeyPair.Private}, nil
+}
+
+// Marshal returns the encoding of the KeyPackage, without an MLSMessage header.
+func (k *KeyPackage) Marshal() []byte { return wire.AppendVector(k.marshalTBS(), k.Signature) }
+
+// ParseKeyPackage decodes a KeyPackage without validating it.
+func ParseKeyPackage(data []byte) (*KeyPackage, error) {
+	return parse("KeyPackage", data, readKeyPackage)
+}
+
+// Ref returns the KeyPackageRef (RFC 9420 section 5.2).
+func (k *KeyPackage) Ref() []byte {
+	return k.Suite.RefHash("MLS 1.0 KeyPackage Reference", k.Marshal())
+}
+
+// IsLastResort reports whether the KeyPackage may be used more than once.
+func (k *KeyPackage) IsLastResort() bool {
+	_, found := k.Extensions.FindComponent(ComponentLastResort)
+	return found
+}
+
+func (k *KeyPackage) marshalTBS() []byte { return k.appendUnsigned(make([]byte, 0, leafSizeHint+128)) }
+
+func (k *KeyPackage) appendUnsigned(dst []byte) []byte {
+	dst = appendUint16(appendProtocolVersion(dst), k.Suite.ID())
+	return k.Extensions.appendTo(k.Leaf.appendTo(wire.AppendVector(dst, k.InitKey)))
+}
+
+func (k *KeyPackage) appendTo(dst []byte) []byte {
+	return wire.AppendVector(k.appendUnsigned(dst), k.Signature)
+}
+
+func readKeyPackage(d *decoder) *KeyPackage {
+	d.readProtocolVersion()
+	return &KeyPackage{d.readSuite(), d.readVector(), readLeafNode(d), readExtensions(d), d.readVector()}
+}
+
+// VerifyKeyPackage applies every check that does not depend on a group: keys,
+// signatures, capabilities, credential and lifetime.
+func VerifyKeyPackage(config *Config, keyPackage *KeyPackage) error {
+	validator := leafValidator{config: config.orDefault(), suite: keyPackage.Suite}
+	if err := validator.validateKeyPackage(keyPackage); err != nil {
+		return err
+	}
+	return keyPackage.checkLifetime(validator.config)
+}
+
+func (k *KeyPackage) checkLifetime(config *Config) error {
+	if now, lifetime := config.readClock(), k.Leaf.Lifetime; !lifetime.Contains(now) {
+		return fmt.Errorf("%w: time %d is outside the lifetime [%d, %d]", ErrInvalidKeyPackage, now.Unix(), lifetime.NotBefore, lifetime.NotAfter)
+	}
+	return nil
+}
+
+// validateKeyPackage applies RFC 9420 section 10.1.
+func (v *leafValidator) validateKeyPackage(k *KeyPackage) error {
+	if k.Suite != v.suite {
+		return fmt.Errorf("%w: cipher suite %d, expected %d", ErrInvalidKeyPackage, k.Suite.ID(), v.suite.ID())
+	}
+	if bytes.Equal(k.InitKey, k.Leaf.EncryptionKey) {
+		return fmt.Errorf("%w: init_key equals the leaf's encryption_key", ErrInvalidKeyPackage)
+	}
+	_, dictionaryErr := k.Extensions.parseDictionary()
+	err := cmp.Or(dictionaryErr, k.Extensions.checkUniqueTypes(),
+		checkPublicKey(v.suite, "init_key", k.InitKey),
+		v.config.verifySignature(v.suite, k.Leaf.SignatureKey, "KeyPackageTBS", k.marshalTBS(), k.Signature),
+		v.validateLeaf(k.Leaf, nil, 0, LeafSourceKeyPackage))
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidKeyPackage, err)
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package mls
+
+import "korvel.example/korvel/mls/wire"
+
+type wireFormat uint16
+
+const (
+	wirePublicMessage  wireFormat = 1
+	wirePrivateMessage wireFormat = 2
+	wireWelcome        wireFormat = 3
+	wireGroupInfo      wireFormat = 4
+	wireKeyPackage     wireFormat = 5
+)
+
+// Message is an MLSMessage (RFC 9420 section 6). Exactly one field is set.
+type Message struct {
+	Public     *PublicMessage
+	Private    *PrivateMessage
+	Welcome    *Welcome
+	GroupInfo  *GroupInfo
+	KeyPackage *KeyPackage
+}
+
+// PublicMessage is a signed, unencrypted message (RFC 9420 section 6.2).
+type PublicMessage struct {
+	FramedContent
+	Signature       []byte
+	ConfirmationTag []byte // ContentCommit
+	MembershipTag   []byte // SenderMember
+}
+
+// PrivateMessage is a signed and encrypted message (RFC 9420 section 6.3).
+type PrivateMessage struct {
+	GroupID             []byte
+	Epoch               uint64
+	ContentType         ContentType
+	AuthenticatedData   []byte
+	EncryptedSenderData []byte
+	Ciphertext          []byte
+}
+
+// Marshal returns the encoding of the message.
+func (m *Message) Marshal() []byte {
+	switch {
+	case m.Public != nil:
+		return m.Public.appendTo(newMessageBuffer(wirePublicMessage, m.Public.estimateSize()))
+	case m.Private != nil:
+		return m.Private.appendTo(newMessageBuffer(wirePrivateMessage, len(m.Private.Ciphertext)+128))
+	case m.Welcome != nil:
+		return m.Welcome.appendTo(newMessageBuffer(wireWelcome, 0))
+	case m.GroupInfo != nil:
+		return m.GroupInfo.appendTo(newMessageBuffer(wireGroupInfo, groupInfoSizeHint))
+	default:
+		return m.KeyPackage.appendTo(newMessageBuffer(wireKeyPackage, leafSizeHint))
+	}
+}
+
+// newMessageBuffer returns a buffer that holds the protocol version and format.
+func newMessageBuffer(format wireFormat, capacity int) []byte {
+	return appendUint16(appendProtocolVersion(make([]byte, 0, capacity+4)), format)
+}
+
+// ParseMessage decodes an MLSMessage without validating it. The result aliases data.
+func ParseMessage(data []byte) (*Message, error) { return parse("MLSMessage", data, readMessage) }
+
+func readMessage(d *decoder) *Message {
+	d.readProtocolVersion()
+	message := &Message{}
+	switch format := wireFormat(d.readUint16()); format {
+	case wirePublicMessage:
+		message.Public = readPublicMessage(d)
+	case wirePrivateMessage:
+		message.Private = &PrivateMessage{d.readVector(), d.readUint64(), readContentType(d), d.readVector(), d.readVector(), d.readVector()}
+	case wireWelcome:
+		message.Welcome = readWelcome(d)
+	case wireGroupInfo:
+		message.GroupInfo = readGroupInfo(d)
+	case wireKeyPackage:
+		message.KeyPackage = readKeyPackage(d)
+	default:
+		d.fail(ErrUnsupported, "wire format %#04x", format)
+	}
+	return message
+}
+
+func (m *PublicMessage) appendTo(dst []byte) []byte {
+	dst = m.appendAuthData(m.FramedContent.appendTo(dst))
+	if m.Sender.Type == SenderMember {
+		dst = wire.AppendVector(dst, m.MembershipTag)
+	}
+	return dst
+}
+
+// appendAuthData appends FramedContentAuthData.
+func (m *PublicMessage) appendAuthData(dst []byte) []byte {
+	dst = wire.AppendVector(dst, m.Signature)
+	if m.ContentType == ContentCommit {
+		dst = wire.AppendVector(dst, m.ConfirmationTag)
+	}
+	return dst
+}
+
+func (m *PublicMessage) readAuthData(d *decoder) {
+	m.Signature = d.readVector()
+	if m.ContentType == ContentCommit {
+		m.ConfirmationTag = d.readVector()
+	}
+}
+
+func readPublicMessage(d *decoder) *PublicMessage {
+	message := &PublicMessage{FramedContent: readFramedContent(d)}
+	message.readAuthData(d)
+	if message.Sender.Type == SenderMember {
+		message.MembershipTag = d.readVector()
+	}
+	return message
+}
+
+func (m *PrivateMessage) appendSenderDataAAD(dst []byte) []byte {
+	return append(appendUint64(wire.AppendVector(dst, m.GroupID), m.Epoch), byte(m.ContentType))
+}
+
+func (m *PrivateMessage) appendContentAAD(dst []byte) []byte {
+	return wire.AppendVector(m.appendSenderDataAAD(dst), m.AuthenticatedData)
+}
+
+func (m *PrivateMessage) appendTo(dst []byte) []byte {
+	return wire.AppendVector(wire.AppendVector(m.appendContentAAD(dst), m.EncryptedSenderData), m.Ciphertext)
+}

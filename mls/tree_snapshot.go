@@ -1,0 +1,138 @@
+package mls
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"korvel.example/korvel/mls/ciphersuite"
+)
+
+// A snapshot is a header (format version, cipher suite, depth, offset of the root
+// page) followed by pages, children before their parents. A page encodes the
+// subtree under one node, down to the next level that is a multiple of pageHeight.
+const (
+	snapshotHeaderSize = 8
+	pageHeight         = 3
+)
+
+// snapshotSource provides the byte ranges of one snapshot.
+type snapshotSource struct {
+	suite *ciphersuite.Suite
+	size  int64
+	// data holds the whole snapshot if reader is nil.
+	data   []byte
+	reader io.ReaderAt
+}
+
+func (s *snapshotSource) newDecoder(offset, length int64) (*subtreeDecoder, error) {
+	if length <= 0 || offset+length > s.size {
+		return nil, fmt.Errorf("%w: %d bytes at offset %d in a tree snapshot of %d bytes", ErrMalformed, length, offset, s.size)
+	}
+	d := &subtreeDecoder{suite: s.suite, snapshot: s}
+	if s.reader == nil {
+		d.input = s.data[offset : offset+length]
+		return d, nil
+	}
+	d.input = make([]byte, length)
+	if _, err := io.ReadFull(io.NewSectionReader(s.reader, offset, length), d.input); err != nil {
+		return nil, fmt.Errorf("%w: %d bytes at offset %d: %w", ErrStorage, length, offset, err)
+	}
+	return d, nil
+}
+
+// subtreeStub locates a subtree that is loaded on demand.
+type subtreeStub struct {
+	source         *snapshotSource
+	level          int
+	offset, length uint32
+	loaded         atomic.Pointer[treeNode]
+}
+
+// prunedStub marks a subtree that cannot be loaded.
+var prunedStub = &subtreeStub{}
+
+func (s *subtreeStub) load(expectedHash []byte) (*treeNode, error) {
+	if s == prunedStub {
+		return nil, ErrPrunedTree
+	}
+	if n := s.loaded.Load(); n != nil {
+		return n, nil
+	}
+	d, err := s.source.newDecoder(int64(s.offset), int64(s.length))
+	if err != nil {
+		return nil, err
+	}
+	n := d.readTrustedSubtree(nil, s.level)
+	if n == nil || n.stub != nil || !bytes.Equal(n.hash, expectedHash) {
+		d.fail(ErrMalformed, "page at offset %d is not the subtree with hash %x", s.offset, expectedHash)
+	}
+	if err := d.finish("tree snapshot"); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrStorage, err)
+	}
+	s.loaded.CompareAndSwap(nil, n)
+	return s.loaded.Load(), nil
+}
+
+// MarshalSnapshot encodes the tree, with its hashes, for trusted storage. It loads
+// every subtree, so t makes no further use of the snapshot that it came from.
+func (t *Tree) MarshalSnapshot() ([]byte, error) {
+	w := t.newWalker()
+	snapshot := append(make([]byte, 0, t.MemberCount()*leafSizeHint), snapshotFormatVersion)
+	snapshot = append(appendUint16(snapshot, t.suite.ID()), byte(t.depth), 0, 0, 0, 0)
+	var pageBuffers [maxTreeDepth + 1][]byte
+	var appendSubtree func(page []byte, n *treeNode, level int) []byte
+	writePage := func(n *treeNode, level int) (offset, length uint32) {
+		page := appendSubtree(pageBuffers[level][:0], n, level)
+		pageBuffers[level], snapshot = page, append(snapshot, page...)
+		return uint32(len(snapshot) - len(page)), uint32(len(page))
+	}
+	appendSubtree = func(page []byte, n *treeNode, level int) []byte {
+		return w.appendTrustedSubtree(page, n, level, func(page []byte, child *treeNode, _ int) []byte {
+			childLevel := level - 1
+			if child == nil || child.isPruned() || childLevel == 0 || childLevel%pageHeight != 0 {
+				return appendSubtree(page, child, childLevel)
+			}
+			offset, length := writePage(child, childLevel)
+			return appendUint32(appendUint32(child.appendTo(append(page, subtreePage)), offset), length)
+		})
+	}
+	rootOffset, _ := writePage(t.root, t.depth)
+	if w.err != nil {
+		return nil, w.err
+	}
+	binary.BigEndian.PutUint32(snapshot[snapshotHeaderSize-4:], rootOffset)
+	return snapshot, nil
+}
+
+// LoadTree returns the tree in a trusted snapshot, which it does not verify. It
+// takes constant time: subtrees are decoded on first use and alias snapshot.
+func LoadTree(config *Config, snapshot []byte) (*Tree, error) {
+	return (&snapshotSource{size: int64(len(snapshot)), data: snapshot}).loadRoot(config)
+}
+
+// OpenTree is [LoadTree] for a snapshot of size bytes whose pages, a few kilobytes
+// each, are read on first use. The content of snapshot must not change.
+func OpenTree(config *Config, snapshot io.ReaderAt, size int64) (*Tree, error) {
+	return (&snapshotSource{size: size, reader: snapshot}).loadRoot(config)
+}
+
+func (s *snapshotSource) loadRoot(config *Config) (*Tree, error) {
+	header, err := s.newDecoder(0, snapshotHeaderSize)
+	if err != nil {
+		return nil, err
+	}
+	header.readFormatVersion(snapshotFormatVersion)
+	s.suite = header.readSuite()
+	depth, rootOffset := header.readDepth(), int64(header.readUint32())
+	if err := header.finish("tree snapshot"); err != nil {
+		return nil, err
+	}
+	d, err := s.newDecoder(rootOffset, s.size-rootOffset)
+	if err != nil {
+		return nil, err
+	}
+	return d.finishTree("tree snapshot", config, d.readTrustedSubtree(nil, depth), depth)
+}
