@@ -789,7 +789,13 @@ type AccountUpdate struct {
 	// The revocations that are not done, and the latest one.
 	Revocations []*RevocationStatus `protobuf:"bytes,7,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// In a push: the sessions of this connection that the update is for.
-	SessionIds    []uint32 `protobuf:"varint,8,rep,packed,name=session_ids,json=sessionIds,proto3" json:"session_ids,omitempty"`
+	SessionIds []uint32 `protobuf:"varint,8,rep,packed,name=session_ids,json=sessionIds,proto3" json:"session_ids,omitempty"`
+	// A size limit cut records or memberships short: call SyncAccount with the new cursors.
+	HasMore bool `protobuf:"varint,12,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// The unclaimed single-use KeyPackages.
+	KeyPackageCount uint32 `protobuf:"varint,13,opt,name=key_package_count,json=keyPackageCount,proto3" json:"key_package_count,omitempty"`
+	// False also when the last-resort KeyPackage expires within 30 days.
+	HasLastResort bool `protobuf:"varint,14,opt,name=has_last_resort,json=hasLastResort,proto3" json:"has_last_resort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,6 +884,27 @@ func (x *AccountUpdate) GetSessionIds() []uint32 {
 		return x.SessionIds
 	}
 	return nil
+}
+
+func (x *AccountUpdate) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+func (x *AccountUpdate) GetKeyPackageCount() uint32 {
+	if x != nil {
+		return x.KeyPackageCount
+	}
+	return 0
+}
+
+func (x *AccountUpdate) GetHasLastResort() bool {
+	if x != nil {
+		return x.HasLastResort
+	}
+	return false
 }
 
 type SyncAccountRequest struct {
@@ -2075,7 +2102,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\revicted_count\x18\x06 \x01(\rR\fevictedCount\x12#\n" +
 	"\rpending_count\x18\a \x01(\rR\fpendingCount\x121\n" +
 	"\apending\x18\b \x03(\v2\x17.korvel.v1.PendingGroupR\apending\x12(\n" +
-	"\x10reported_unix_ms\x18\t \x01(\x03R\x0ereportedUnixMs\"\x95\x03\n" +
+	"\x10reported_unix_ms\x18\t \x01(\x03R\x0ereportedUnixMs\"\x84\x04\n" +
 	"\rAccountUpdate\x12#\n" +
 	"\rhead_sequence\x18\x01 \x01(\x04R\fheadSequence\x122\n" +
 	"\arecords\x18\x02 \x03(\v2\x18.korvel.v1.AccountRecordR\arecords\x128\n" +
@@ -2085,7 +2112,10 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x06 \x01(\x04R\x0frevocationCount\x12=\n" +
 	"\vrevocations\x18\a \x03(\v2\x1b.korvel.v1.RevocationStatusR\vrevocations\x12\x1f\n" +
 	"\vsession_ids\x18\b \x03(\rR\n" +
-	"sessionIds\"u\n" +
+	"sessionIds\x12\x19\n" +
+	"\bhas_more\x18\f \x01(\bR\ahasMore\x12*\n" +
+	"\x11key_package_count\x18\r \x01(\rR\x0fkeyPackageCount\x12&\n" +
+	"\x0fhas_last_resort\x18\x0e \x01(\bR\rhasLastResort\"u\n" +
 	"\x12SyncAccountRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x128\n" +
 	"\x18after_membership_version\x18\x02 \x01(\x04R\x16afterMembershipVersion\"O\n" +

@@ -197,6 +197,9 @@ func (m *AccountUpdate) CloneVT() *AccountUpdate {
 	r.AfterMembershipVersion = m.AfterMembershipVersion
 	r.MembershipVersion = m.MembershipVersion
 	r.RevocationCount = m.RevocationCount
+	r.HasMore = m.HasMore
+	r.KeyPackageCount = m.KeyPackageCount
+	r.HasLastResort = m.HasLastResort
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*AccountRecord, len(rhs))
 		for k, v := range rhs {
@@ -1116,6 +1119,31 @@ func (m *AccountUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasLastResort {
+		i--
+		if m.HasLastResort {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.KeyPackageCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyPackageCount))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.HasMore {
+		i--
+		if m.HasMore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.SessionIds) > 0 {
 		var pksize2 int
@@ -2422,6 +2450,15 @@ func (m *AccountUpdate) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HasMore {
+		n += 2
+	}
+	if m.KeyPackageCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyPackageCount))
+	}
+	if m.HasLastResort {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4161,6 +4198,65 @@ func (m *AccountUpdate) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SessionIds", wireType)
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMore = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyPackageCount", wireType)
+			}
+			m.KeyPackageCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyPackageCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLastResort", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLastResort = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,149 @@
+package signin
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
+)
+
+var errStateMismatch = errors.New("parameter state does not match the authorization request")
+
+// Authorization is the client's state during one authorization-code flow with PKCE.
+type Authorization struct {
+	RedirectURL  string
+	State        string
+	CodeVerifier string
+	Nonce        string
+}
+
+// NewAuthorization returns an Authorization with a random state and code verifier.
+func NewAuthorization(redirectURL, nonce string) Authorization {
+	return Authorization{RedirectURL: redirectURL, State: rand.Text(), CodeVerifier: oauth2.GenerateVerifier(), Nonce: nonce}
+}
+
+func (v *Verifier) buildOAuthConfig(redirectURL string) (*oauth2.Config, error) {
+	provider, err := v.discoverProvider()
+	if err != nil {
+		return nil, err
+	}
+	scopes := []string{oidc.ScopeOpenID}
+	for _, scope := range []string{"profile", "email", v.config.AdministratorClaim} {
+		if slices.Contains(provider.supportedScopes, scope) {
+			scopes = append(scopes, scope)
+		}
+	}
+	return &oauth2.Config{ClientID: v.config.ClientID, Endpoint: provider.endpoint, RedirectURL: redirectURL, Scopes: scopes}, nil
+}
+
+// BuildAuthorizationURL returns the URL to open in the browser. It demands re-authentication,
+// because a stolen device holds the provider's session cookie.
+func (v *Verifier) BuildAuthorizationURL(authorization Authorization) (string, error) {
+	config, err := v.buildOAuthConfig(authorization.RedirectURL)
+	if err != nil {
+		return "", err
+	}
+	return config.AuthCodeURL(authorization.State, oidc.Nonce(authorization.Nonce), oauth2.S256ChallengeOption(authorization.CodeVerifier),
+		oauth2.SetAuthURLParam("max_age", "0"), oauth2.SetAuthURLParam("prompt", "login")), nil
+}
+
+// RedeemCode exchanges the query of the provider's redirect for an ID token, which it does not
+// verify. clientSecret is empty for a public client.
+func (v *Verifier) RedeemCode(ctx context.Context, authorization Authorization, clientSecret string, query url.Values) (string, error) {
+	if authorization.State == "" || query.Get("state") != authorization.State {
+		return "", errStateMismatch
+	}
+	if query.Has("error") {
+		return "", fmt.Errorf("provider refused the sign-in with error %q: %q", query.Get("error"), query.Get("error_description"))
+	}
+	config, err := v.buildOAuthConfig(authorization.RedirectURL)
+	if err != nil {
+		return "", err
+	}
+	if config.ClientSecret = clientSecret; clientSecret == "" {
+		config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
+	}
+	return extractIDToken(config.Exchange(oidc.ClientContext(ctx, v.config.HTTPClient), query.Get("code"), oauth2.VerifierOption(authorization.CodeVerifier)))
+}
+
+func extractIDToken(token *oauth2.Token, err error) (string, error) {
+	if err != nil {
+		return "", fmt.Errorf("request ID token: %w", err)
+	}
+	idToken, _ := token.Extra("id_token").(string)
+	if idToken == "" {
+		return "", errors.New("token response has no id_token")
+	}
+	return idToken, nil
+}
+
+// BrowserFlow signs in through the user's browser with a loopback redirect (RFC 8252).
+type BrowserFlow struct {
+	IssuerURL    string
+	ClientID     string
+	ClientSecret string
+	// RedirectAddress is the listen address for the redirect to /callback. The default,
+	// 127.0.0.1:0, needs a provider that accepts any loopback port.
+	RedirectAddress string
+	// OpenURL shows the authorization URL to the user.
+	OpenURL func(url string) error
+}
+
+// FetchToken returns an ID token with the given nonce once the user has signed in.
+func (f BrowserFlow) FetchToken(ctx context.Context, nonce string) (string, error) {
+	verifier, err := NewVerifier(Config{IssuerURL: f.IssuerURL, ClientID: f.ClientID})
+	if err != nil {
+		return "", err
+	}
+	listener, err := net.Listen("tcp", cmp.Or(f.RedirectAddress, "127.0.0.1:0"))
+	if err != nil {
+		return "", fmt.Errorf("listen for the sign-in redirect: %w", err)
+	}
+	authorization := NewAuthorization("http://"+listener.Addr().String()+"/callback", nonce)
+	queries := make(chan url.Values, 1)
+	server := &http.Server{Handler: newRedirectHandler(authorization.State, queries), ReadHeaderTimeout: time.Minute}
+	go func() { _ = server.Serve(listener) }() // Serve returns ErrServerClosed after Close.
+	defer server.Close()
+
+	authorizationURL, err := verifier.BuildAuthorizationURL(authorization)
+	if err != nil {
+		return "", err
+	}
+	if err := f.OpenURL(authorizationURL); err != nil {
+		return "", err
+	}
+	select {
+	case query := <-queries:
+		return verifier.RedeemCode(ctx, authorization, f.ClientSecret, query)
+	case <-ctx.Done():
+		return "", fmt.Errorf("wait for the sign-in redirect: %w", ctx.Err())
+	}
+}
+
+// newRedirectHandler sends to queries the query of the first request that has expectedState.
+func newRedirectHandler(expectedState string, queries chan<- url.Values) http.HandlerFunc {
+	const page = "Return to the terminal. You can close this tab.\n"
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("state") != expectedState {
+			http.Error(w, errStateMismatch.Error(), http.StatusBadRequest)
+			return
+		}
+		// The response must be complete before FetchToken closes the server.
+		w.Header().Set("Content-Length", fmt.Sprint(len(page)))
+		fmt.Fprint(w, page)
+		_ = http.NewResponseController(w).Flush()
+		select {
+		case queries <- r.URL.Query():
+		default:
+		}
+	}
+}

@@ -1,0 +1,168 @@
+// Package signin verifies OIDC ID tokens, obtains them through a browser, and provides an issuer
+// for development.
+package signin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+const (
+	// MaxTokenBytes bounds an encoded ID token.
+	MaxTokenBytes = 16 << 10
+
+	defaultMaxAge   = 5 * time.Minute
+	maxClockSkew    = time.Minute
+	providerTimeout = 4 * time.Second
+)
+
+// Every error of a Verifier wraps one of these.
+var (
+	ErrInvalidToken        = errors.New("invalid sign-in token")
+	ErrNotAdministrator    = errors.New("not an administrator")
+	ErrProviderUnavailable = errors.New("sign-in provider is unavailable")
+)
+
+// Config names the trusted OIDC provider and the claims that a token must have.
+type Config struct {
+	IssuerURL string
+	ClientID  string
+	// UserClaim is the claim that holds the user name. The default is "sub".
+	UserClaim string
+	// RequiredACR lists the accepted values of the acr claim. Empty accepts any.
+	RequiredACR []string
+	// MaxAge bounds the age of auth_time in VerifyToken. The default is 5 minutes.
+	MaxAge time.Duration
+	// A user is an administrator if AdministratorClaim (default "groups") is or contains
+	// AdministratorValue. With an empty AdministratorValue, nobody is.
+	AdministratorClaim string
+	AdministratorValue string
+	// HTTPClient reaches the provider. The default uses the system's root certificates.
+	HTTPClient *http.Client
+	// AllowDevelopmentIssuer accepts tokens of a DevelopmentIssuer, which authenticates nobody.
+	AllowDevelopmentIssuer bool
+}
+
+// Identity is the verified content of an ID token.
+type Identity struct {
+	User   string
+	Nonce  string
+	Expiry time.Time
+}
+
+// Verifier verifies the ID tokens of one provider and follows its key rotations. It is safe for
+// concurrent use.
+type Verifier struct {
+	config    Config
+	discovery singleflight.Group
+	provider  atomic.Pointer[provider]
+}
+
+// NewVerifier validates config. It contacts the provider only when the first token arrives.
+func NewVerifier(config Config) (*Verifier, error) {
+	if err := checkIssuerURL(config.IssuerURL); err != nil {
+		return nil, err
+	}
+	if config.ClientID == "" {
+		return nil, errors.New("OIDC client ID is empty")
+	}
+	config.UserClaim = cmp.Or(config.UserClaim, "sub")
+	config.AdministratorClaim = cmp.Or(config.AdministratorClaim, "groups")
+	config.MaxAge = cmp.Or(config.MaxAge, defaultMaxAge)
+	config.HTTPClient = cmp.Or(config.HTTPClient, &http.Client{Timeout: providerTimeout})
+	return &Verifier{config: config}, nil
+}
+
+func checkIssuerURL(issuerURL string) error {
+	parsed, err := url.Parse(issuerURL)
+	if err != nil {
+		return fmt.Errorf("OIDC issuer URL: %w", err)
+	}
+	if parsed.Scheme == "https" || parsed.Scheme == "http" && isLoopbackHost(parsed.Hostname()) {
+		return nil
+	}
+	return fmt.Errorf("OIDC issuer URL %q must use https, or http with a loopback host", issuerURL)
+}
+
+func isLoopbackHost(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && address.IsLoopback()
+}
+
+// VerifyToken verifies a token that proves a fresh authentication. The caller checks the nonce.
+func (v *Verifier) VerifyToken(ctx context.Context, rawToken string) (*Identity, error) {
+	identity, claims, err := v.verifyClaims(ctx, rawToken)
+	if err != nil {
+		return nil, err
+	}
+	authTime, found := claims["auth_time"].(float64)
+	if !found {
+		return nil, fmt.Errorf("%w: claim auth_time is missing", ErrInvalidToken)
+	}
+	if age := time.Since(time.Unix(int64(authTime), 0)); age > v.config.MaxAge || age < -maxClockSkew {
+		return nil, fmt.Errorf("%w: auth_time has age %s, expected 0s to %s", ErrInvalidToken, age.Round(time.Second), v.config.MaxAge)
+	}
+	return identity, nil
+}
+
+// VerifyAdministrator verifies an administrator's token, which is valid until it expires.
+func (v *Verifier) VerifyAdministrator(ctx context.Context, rawToken string) (*Identity, error) {
+	identity, claims, err := v.verifyClaims(ctx, rawToken)
+	if err != nil {
+		return nil, err
+	}
+	name, expected := v.config.AdministratorClaim, v.config.AdministratorValue
+	if expected == "" {
+		return nil, fmt.Errorf("%w: the node has no administrator claim value configured", ErrNotAdministrator)
+	}
+	values, _ := claims[name].([]any)
+	if claims[name] != expected && !slices.Contains(values, any(expected)) {
+		return nil, fmt.Errorf("%w: claim %s of user %q does not contain %q", ErrNotAdministrator, name, identity.User, expected)
+	}
+	return identity, nil
+}
+
+func (v *Verifier) verifyClaims(ctx context.Context, rawToken string) (*Identity, map[string]any, error) {
+	if len(rawToken) == 0 || len(rawToken) > MaxTokenBytes {
+		return nil, nil, fmt.Errorf("%w: token has %d bytes, expected 1 to %d", ErrInvalidToken, len(rawToken), MaxTokenBytes)
+	}
+	provider, err := v.discoverProvider()
+	if err != nil {
+		return nil, nil, err
+	}
+	token, err := provider.verifyToken(ctx, rawToken)
+	if err != nil {
+		return nil, nil, err
+	}
+	var claims map[string]any
+	if err := token.Claims(&claims); err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidToken, err)
+	}
+	user, _ := claims[v.config.UserClaim].(string)
+	acr, _ := claims["acr"].(string)
+	switch {
+	case claims[developmentClaim] != nil && !v.config.AllowDevelopmentIssuer:
+		err = errors.New("the node does not trust the development issuer")
+	case claims["azp"] != nil && claims["azp"] != v.config.ClientID:
+		err = fmt.Errorf("claim azp differs from client ID %q", v.config.ClientID)
+	case user == "":
+		err = fmt.Errorf("claim %s is missing or is not a string", v.config.UserClaim)
+	case v.config.UserClaim == "email" && claims["email_verified"] != true:
+		err = errors.New("claim email_verified is not true")
+	case len(v.config.RequiredACR) > 0 && !slices.Contains(v.config.RequiredACR, acr):
+		err = fmt.Errorf("claim acr is %q, expected one of %q", acr, v.config.RequiredACR)
+	default:
+		return &Identity{User: user, Nonce: token.Nonce, Expiry: token.Expiry}, claims, nil
+	}
+	return nil, nil, fmt.Errorf("%w: %w", ErrInvalidToken, err)
+}
