@@ -3,7 +3,18 @@ package shard
 import (
 	"context"
 	"fmt"
+	"time"
 )
+
+// SleepContext reports whether ctx is still active after duration.
+func SleepContext(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
 
 // AwaitCallback calls start and blocks until its callback runs. If ctx ends
 // first, it returns an error that wraps ErrOutcomeUnknown and the context's error.

@@ -4,10 +4,12 @@ import (
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
+
+	"korvel.example/korvel/internal/peer"
 )
 
 // NodeID identifies a node of the cluster. Zero means no node.
-type NodeID uint32
+type NodeID = peer.NodeID
 
 // Kind selects the state machine that a shard runs.
 type Kind uint8

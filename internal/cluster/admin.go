@@ -1,0 +1,168 @@
+package cluster
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/internal/peer"
+	"korvel.example/korvel/internal/shard"
+)
+
+// clientNodeID identifies an operator's connection, which is not a member.
+const clientNodeID = shard.MaxNodeID + 1
+
+// Connect returns a Node that only administers the cluster of seeds. It
+// neither listens nor appears in the topology.
+func Connect(ctx context.Context, tlsConfig *tls.Config, seeds []Member) (*Node, error) {
+	if len(seeds) == 0 {
+		return nil, errors.New("no node to connect to")
+	}
+	config := Config{NodeID: clientNodeID, GatewayOnly: true, TLS: tlsConfig, InitialMembers: seeds}
+	config.applyDefaults()
+	// A router is built for one layout, so a first node discovers the layout.
+	discoverer := newNode(config)
+	topology, err := discoverer.discoverTopology(ctx)
+	if err = errors.Join(err, discoverer.Close()); err != nil {
+		return nil, err
+	}
+	config.Layout = topology.Layout
+	n := newNode(config)
+	n.publishTopology(topology)
+	return n, nil
+}
+
+// nodeEdit is the request of placementEditNode.
+type nodeEdit struct {
+	ID       shard.NodeID `json:"id"`
+	Draining bool         `json:"draining"`
+	Remove   bool         `json:"remove"`
+}
+
+// editNode returns the number of shards that still depend on the node.
+func (l *placementLeader) editNode(edit nodeEdit) (any, error) {
+	shardCount := 0
+	err := l.updateTopology(func(next *Topology, observed observations) error {
+		record, found := next.Nodes[edit.ID]
+		if !found && edit.Remove {
+			return nil // a retry
+		} else if !found {
+			return fmt.Errorf("the cluster has no node %d", edit.ID)
+		}
+		record.Draining = edit.Draining
+		next.Nodes[edit.ID], shardCount = record, countDependentShards(next, observed, edit.ID)
+		if remaining := countStorageNodes(next, observed); edit.Draining && shardCount > 0 && remaining < next.ReplicationFactor {
+			return fmt.Errorf("draining node %d would leave %d data nodes for %d replicas of each shard; add a node first", edit.ID, remaining, next.ReplicationFactor)
+		}
+		if !edit.Remove || shardCount > 0 {
+			return nil
+		}
+		if liveness := observed.liveness[edit.ID]; liveness == LivenessLive || liveness == LivenessDiskFull {
+			return fmt.Errorf("node %d is drained but still reporting; stop it, then repeat the removal", edit.ID)
+		}
+		delete(next.Nodes, edit.ID)
+		return nil
+	})
+	return shardCount, err
+}
+
+// countDependentShards also counts shards without a leader, whose members are unknown.
+func countDependentShards(topology *Topology, observed observations, node shard.NodeID) (count int) {
+	for id, targets := range topology.Targets {
+		membership, isKnown := observed.memberships[id]
+		if !isKnown || slices.Contains(targets, node) || slices.Contains(shard.ListNodes(membership.Voters), node) {
+			count++
+		}
+	}
+	return count
+}
+
+func countStorageNodes(topology *Topology, observed observations) (count int) {
+	for id, record := range topology.Nodes {
+		if node := (plannedNode{NodeRecord: record, liveness: observed.liveness[id]}); !node.mustBeEvacuated() {
+			count++
+		}
+	}
+	return count
+}
+
+// DrainNode moves every replica off a node, and blocks until that is done. The
+// drain continues if ctx ends.
+func (n *Node) DrainNode(ctx context.Context, id shard.NodeID) error {
+	return n.repeatEditUntilDrained(ctx, nodeEdit{ID: id, Draining: true})
+}
+
+// ResumeNode cancels DrainNode, so that the node receives replicas again.
+func (n *Node) ResumeNode(ctx context.Context, id shard.NodeID) error {
+	return n.callPlacement(ctx, placementEditNode, nodeEdit{ID: id}, new(int))
+}
+
+// RemoveNode drains a stopped node and deletes it from the topology.
+func (n *Node) RemoveNode(ctx context.Context, id shard.NodeID) error {
+	if err := n.DrainNode(ctx, id); err != nil {
+		return err
+	}
+	return n.repeatEditUntilDrained(ctx, nodeEdit{ID: id, Draining: true, Remove: true})
+}
+
+func (n *Node) repeatEditUntilDrained(ctx context.Context, edit nodeEdit) error {
+	for {
+		var shardCount int
+		if err := n.callPlacement(ctx, placementEditNode, edit, &shardCount); err != nil || shardCount == 0 {
+			return err
+		}
+		if !shard.SleepContext(ctx, n.config.getReportInterval()/2) {
+			return fmt.Errorf("%d shards still depend on node %d: %w", shardCount, edit.ID, ctx.Err())
+		}
+	}
+}
+
+// recoveryInspectionTimeout is long because overlooking a replica loses data.
+const recoveryInspectionTimeout = 10 * time.Second
+
+// SelectRecoverySource returns the reachable replica with the most current log,
+// from which RecoverShardUnsafely would continue. It fails if the shard has a
+// leader or can elect one.
+func (n *Node) SelectRecoverySource(ctx context.Context, id shard.ID) (shard.ReplicaStatus, error) {
+	topology := n.topology.Load()
+	if topology == nil {
+		return shard.ReplicaStatus{}, errors.New("this node has not joined a cluster")
+	}
+	replicas := shard.InspectReplicas(ctx, n.transport, id, topology.listNodeIDs(), recoveryInspectionTimeout)
+	replicas = slices.DeleteFunc(replicas, func(replica shard.ReplicaStatus) bool { return replica.Membership.Version == 0 })
+	if len(replicas) == 0 {
+		return shard.ReplicaStatus{}, fmt.Errorf("no reachable node has a replica of shard %s", id)
+	}
+	best := slices.MaxFunc(replicas, func(a, b shard.ReplicaStatus) int { return a.Tail.Compare(b.Tail) })
+	voters, electorCount := shard.FindNewestMembership(replicas).Voters, 0
+	for _, replica := range replicas {
+		if slices.Contains(voters, replica.ID) && replica.Trust == shard.TrustVerified && best.Tail.Compare(replica.VoteFloor) >= 0 {
+			electorCount++
+		}
+	}
+	if 2*electorCount > len(voters) {
+		return best, fmt.Errorf("shard %s: %w", id, ErrHasQuorum)
+	}
+	return best, nil
+}
+
+// ErrHasQuorum means that a shard needs no unsafe recovery.
+var ErrHasQuorum = errors.New("the shard has a quorum and needs no recovery")
+
+// RecoverShardUnsafely restarts a shard that has lost its quorum for good from
+// the replica that SelectRecoverySource chooses. Acknowledged writes that this
+// replica lacks, revocations included, are lost.
+func (n *Node) RecoverShardUnsafely(ctx context.Context, id shard.ID) error {
+	source, err := n.SelectRecoverySource(ctx, id)
+	if err == nil {
+		_, err = shard.CallPeer(ctx, n.transport, source.ID.NodeID(), peer.LaneControl, peer.Message{Method: methodRecoverUnsafely, Tag: uint64(id)})
+	}
+	return err
+}
+
+func (n *Node) handleRecoverUnsafely(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
+	go func() { reply(nil, n.host.RecoverUnsafely(shard.ID(message.Tag))) }()
+}

@@ -1,0 +1,201 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/internal/peer"
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/durable"
+)
+
+const (
+	topologyFileName  = "topology.json"
+	discoveryInterval = 20 * time.Millisecond
+	discoveryTimeout  = 2 * time.Second
+)
+
+// discovery is the reply to methodDiscover, whose tag is the caller's topology version.
+type discovery struct {
+	// Topology is set if it is newer than the caller's.
+	Topology *Topology `json:"topology,omitempty"`
+	// InitialReplicaID is set by a node that belongs to no cluster.
+	InitialReplicaID shard.ReplicaID `json:"initial_replica_id,omitempty"`
+}
+
+func (n *Node) handleDiscover(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
+	var result discovery
+	switch topology := n.topology.Load(); {
+	case topology != nil && topology.Version > message.Tag:
+		result.Topology = topology
+	case topology == nil && n.host != nil && n.host.GetStatistics().ReplicaCount == 0:
+		result.InitialReplicaID = n.initialReplicaID
+	}
+	reply(json.Marshal(result))
+}
+
+// discoverNodes returns the newest topology beyond version that one of nodes
+// has, and the replica IDs offered by those that belong to no cluster.
+func (n *Node) discoverNodes(ctx context.Context, nodes []shard.NodeID, version uint64) (*Topology, map[shard.NodeID]shard.ReplicaID) {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	results := make([]discovery, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() {
+			reply, err := shard.CallPeer(ctx, n.transport, node, peer.LaneRequest, peer.Message{Method: methodDiscover, Tag: version})
+			if err != nil || json.Unmarshal(reply, &results[index]) != nil {
+				results[index] = discovery{}
+			} else if results[index].Topology != nil {
+				time.AfterFunc(discoveryInterval, cancel) // do not wait for paused nodes
+			}
+		})
+	}
+	calls.Wait()
+	var newest *Topology
+	offers := map[shard.NodeID]shard.ReplicaID{}
+	for index, result := range results {
+		if offers[nodes[index]] = result.InitialReplicaID; result.Topology != nil && result.Topology.Version > version {
+			newest, version = result.Topology, result.Topology.Version
+		}
+	}
+	return newest, offers
+}
+
+func (n *Node) listSeedNodes() []shard.NodeID {
+	var nodes []shard.NodeID
+	for _, member := range slices.Concat(n.config.InitialMembers, n.config.SeedMembers) {
+		nodes = append(nodes, member.ID)
+	}
+	return nodes
+}
+
+// discoverTopology blocks until another node supplies the topology. The first
+// initial member creates it instead if every initial member is empty. A single
+// empty disk therefore never starts a second cluster.
+func (n *Node) discoverTopology(ctx context.Context) (*Topology, error) {
+	members, seeds := n.config.InitialMembers, n.listSeedNodes()
+	isCreator := n.config.NodeID == members[0].ID
+	for attempt := 1; ; attempt++ {
+		nodes := seeds
+		if !isCreator { // two nodes at a time, so that connections grow linearly
+			nodes = []shard.NodeID{seeds[0], seeds[attempt%len(seeds)]}
+		}
+		topology, offers := n.discoverNodes(ctx, nodes, 0)
+		if topology != nil {
+			return topology, nil
+		}
+		if isCreator && !slices.ContainsFunc(members, func(member Member) bool { return offers[member.ID] == 0 }) {
+			return createTopology(&n.config, offers), nil
+		}
+		if attempt%100 == 0 {
+			n.config.Logger.Warn("waiting for a cluster member, or for all initial members to start with empty disks", "nodes", seeds)
+		}
+		if !shard.SleepContext(ctx, discoveryInterval*time.Duration(min(1+attempt/10, 10))) {
+			return nil, fmt.Errorf("none of nodes %v supplied the topology: %w", seeds, ctx.Err())
+		}
+	}
+}
+
+func (n *Node) getTopologyPath() string {
+	return n.config.DataFS.PathJoin(n.config.DataDirectory, topologyFileName)
+}
+
+func (n *Node) loadTopology() error {
+	topology := &Topology{}
+	if found, err := durable.ReadJSON(n.config.DataFS, n.getTopologyPath(), topology); !found {
+		return err
+	}
+	return n.adoptTopology(topology)
+}
+
+// adoptTopology stores and publishes topology if it is newer than the current one.
+func (n *Node) adoptTopology(topology *Topology) error {
+	n.topologyMutex.Lock()
+	defer n.topologyMutex.Unlock()
+	current := n.topology.Load()
+	if current != nil && (topology.Version <= current.Version || topology.ClusterID != current.ClusterID) {
+		return nil
+	}
+	if topology.Layout != n.config.Layout {
+		return fmt.Errorf("the cluster has layout %+v, but this node is configured with %+v", topology.Layout, n.config.Layout)
+	}
+	if n.host != nil {
+		// Only the first copy is essential: it marks the disk as part of a cluster.
+		if err := durable.WriteJSON(n.config.DataFS, n.getTopologyPath(), topology); err != nil && current == nil {
+			return err
+		} else if err != nil {
+			n.config.Logger.Warn("storing the topology failed", "error", err)
+		}
+		n.host.SetTargets(topology.Targets)
+	}
+	n.publishTopology(topology)
+	return nil
+}
+
+func (n *Node) publishTopology(topology *Topology) {
+	n.transport.SetClusterID(topology.ClusterID)
+	n.topology.Store(topology)
+}
+
+func (n *Node) runMembership() {
+	err := n.joinCluster()
+	for err == nil && n.ctx.Err() == nil {
+		err = n.refreshTopology()
+		shard.SleepContext(n.ctx, n.config.getReportInterval())
+	}
+	if n.ctx.Err() == nil {
+		n.fail(err)
+	}
+}
+
+func (n *Node) joinCluster() error {
+	var initialVoters map[shard.ID][]shard.ReplicaID
+	if n.topology.Load() == nil {
+		topology, err := n.discoverTopology(n.ctx)
+		if err != nil {
+			return err
+		}
+		if err := n.adoptTopology(topology); err != nil {
+			return err
+		}
+		initialVoters = topology.listInitialVoters(n.initialReplicaID)
+	}
+	if n.host == nil {
+		return nil
+	}
+	return n.host.Start(initialVoters)
+}
+
+func (n *Node) isRegistered() bool {
+	topology := n.topology.Load()
+	return topology != nil && topology.Nodes[n.config.NodeID].Address == n.config.AdvertiseAddress
+}
+
+// refreshTopology reports to the placement leader, which replies with any newer
+// topology. If the cached topology no longer leads there, it asks other nodes.
+func (n *Node) refreshTopology() error {
+	current := n.topology.Load()
+	report := nodeReport{Member: Member{n.config.NodeID, n.config.AdvertiseAddress, n.config.Zone}, GatewayOnly: n.config.GatewayOnly, TopologyVersion: current.Version}
+	if n.host != nil {
+		var err error
+		if report.LedShards, err = n.host.ListLedShards(); err != nil {
+			return err
+		}
+		report.IsDiskFull = n.host.GetStatistics().IsDiskFull
+	}
+	var newer *Topology
+	if err := n.callPlacement(n.ctx, placementReport, report, &newer); err != nil {
+		nodes := append(current.listNodeIDs(), n.listSeedNodes()...)
+		newer, _ = n.discoverNodes(n.ctx, []shard.NodeID{nodes[rand.IntN(len(nodes))], nodes[rand.IntN(len(nodes))]}, current.Version)
+	}
+	if newer == nil {
+		return nil
+	}
+	return n.adoptTopology(newer)
+}

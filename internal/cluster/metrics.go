@@ -1,0 +1,42 @@
+package cluster
+
+import (
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// Collector returns the node's replication and transport metrics.
+func (n *Node) Collector() prometheus.Collector { return prometheus.CollectorFunc(n.collectMetrics) }
+
+func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
+	emit := func(name, help string, value float64) {
+		valueType := prometheus.GaugeValue
+		if strings.HasSuffix(name, "_total") {
+			valueType = prometheus.CounterValue
+		}
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("korvel_"+name, help, nil, nil), valueType, value)
+	}
+	transport := n.transport.GetStatistics()
+	emit("peer_connections", "Open connections to other nodes.", float64(transport.ConnectionCount))
+	emit("peer_writes_total", "Coalesced writes to other nodes.", float64(transport.WriteCount))
+	emit("peer_sent_bytes_total", "Bytes sent to other nodes.", float64(transport.SentBytes))
+	if n.host == nil {
+		return
+	}
+	host, diskFull := n.host.GetStatistics(), 0.0
+	if host.IsDiskFull {
+		diskFull = 1
+	}
+	emit("shard_disk_full", "1 if free disk space is below the minimum.", diskFull)
+	emit("shard_replicas", "Replicas on this node.", float64(host.ReplicaCount))
+	emit("shard_leaders", "Shards that this node leads.", float64(host.LeaderCount))
+	emit("shard_leaderless_replicas", "Replicas on this node that know no leader.", float64(host.LeaderlessCount))
+	emit("shard_proposed_bytes", "Size of the proposals that await an answer.", float64(host.ProposedBytes))
+	emit("shard_applied_commands_total", "Commands applied on this node.", float64(host.AppliedCommandCount))
+	emit("shard_refused_proposals_total", "Proposals refused before reaching the log.", float64(host.RefusedProposalCount))
+	emit("shard_leaderships_total", "Terms in which this node became a shard's leader.", float64(host.LeadershipCount))
+	emit("shard_installed_snapshots_total", "Snapshots installed on this node.", float64(host.InstalledSnapshotCount))
+	emit("shard_log_syncs_total", "Group commits of the write-ahead log.", float64(host.LogSyncCount))
+	emit("shard_log_sync_seconds_total", "Time spent writing and syncing the write-ahead log.", host.LogSyncDuration.Seconds())
+}

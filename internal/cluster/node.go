@@ -1,0 +1,191 @@
+// Package cluster joins nodes into a cluster, places shard replicas on them,
+// and routes requests to shard leaders.
+//
+// The placement shard holds the Topology: the nodes, and the target nodes of
+// each shard. Every node caches it and each shard's leader moves its own
+// replicas towards the targets, so requests never wait for the placement shard.
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvel.example/korvel/internal/peer"
+	"korvel.example/korvel/internal/shard"
+)
+
+// The peer methods of this package.
+const (
+	methodShardRequest = shard.FirstClusterMethod + iota
+	methodFindLeader
+	methodDiscover
+	methodRecoverUnsafely
+)
+
+const handOverTimeout = 3 * time.Second
+
+// Node is one running member of a cluster.
+type Node struct {
+	config     Config
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	transport  *peer.Transport
+	router     *router
+	host       *shard.Host // nil on a gateway-only node
+	failure    chan error
+	closeOnce  func() error
+	// initialReplicaID is this node's Raft ID if the cluster is created now. It
+	// is never stored beforehand, so no restored disk can claim it again (I8).
+	initialReplicaID shard.ReplicaID
+
+	topologyMutex sync.Mutex               // serializes updates
+	topology      atomic.Pointer[Topology] // nil until the node has joined
+}
+
+// Start opens the node's storage and returns without waiting for other nodes.
+// It takes ownership of config.Listener.
+func Start(config Config) (*Node, error) {
+	config.applyDefaults()
+	err := config.validate()
+	if err == nil && config.Listener == nil {
+		config.Listener, err = net.Listen("tcp", config.ListenAddress)
+	} else if err != nil && config.Listener != nil {
+		err = errors.Join(err, config.Listener.Close())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("start node %d: %w", config.NodeID, err)
+	}
+	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, config.Listener.Addr().String())
+	n := newNode(config)
+	if err := n.openStorage(); err != nil {
+		return nil, errors.Join(err, n.Close(), config.Listener.Close())
+	}
+	n.registerHandlers()
+	n.transport.StartAccepting(config.Listener)
+	n.goroutines.Go(n.runMembership)
+	return n, nil
+}
+
+func newNode(config Config) *Node {
+	n := &Node{config: config, failure: make(chan error, 1), initialReplicaID: shard.NewReplicaID(config.NodeID)}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.closeOnce = sync.OnceValue(n.shutDown)
+	n.transport = peer.NewTransport(peer.Config{NodeID: config.NodeID, AdvertiseAddress: config.AdvertiseAddress, TLS: config.TLS, ResolveAddress: n.resolveAddress, Logger: config.Logger})
+	n.router = newRouter(n)
+	n.goroutines.Go(n.router.monitorCalls)
+	return n
+}
+
+func (n *Node) openStorage() (err error) {
+	if n.config.GatewayOnly {
+		return nil
+	}
+	services := map[shard.Kind]shard.ServiceFactory{shard.KindPlacement: n.newPlacementService}
+	maps.Copy(services, n.config.Services)
+	n.host, err = shard.OpenHost(shard.HostConfig{
+		Tuning: n.config.Tuning, Transport: n.transport, Router: n.router, Services: services, Logger: n.config.Logger,
+		DataFS: n.config.DataFS, DataDirectory: n.config.DataDirectory, RuntimeDirectory: n.config.RuntimeDirectory,
+	})
+	if err != nil {
+		return err
+	}
+	n.goroutines.Go(func() {
+		select {
+		case err := <-n.host.Failed():
+			n.fail(err)
+		case <-n.ctx.Done():
+		}
+	})
+	return n.loadTopology()
+}
+
+func (n *Node) registerHandlers() {
+	n.transport.RegisterHandler(methodDiscover, n.handleDiscover)
+	if n.host != nil {
+		n.transport.RegisterHandler(methodShardRequest, n.router.handleShardRequest)
+		n.transport.RegisterHandler(methodFindLeader, n.router.handleFindLeader)
+		n.transport.RegisterHandler(methodRecoverUnsafely, n.handleRecoverUnsafely)
+	}
+}
+
+func (n *Node) resolveAddress(id shard.NodeID, announced string) string {
+	if address, found := n.config.AddressOverrides[id]; found {
+		return address
+	}
+	if announced != "" {
+		return announced
+	}
+	if topology := n.topology.Load(); topology != nil && topology.Nodes[id].Address != "" {
+		return topology.Nodes[id].Address
+	}
+	for _, member := range slices.Concat(n.config.SeedMembers, n.config.InitialMembers) {
+		if member.ID == id {
+			return member.Address
+		}
+	}
+	return ""
+}
+
+// Router returns the node's router.
+func (n *Node) Router() shard.Router { return n.router }
+
+// Failed delivers an error that the node cannot continue from, such as a disk
+// failure. The process should close the node and exit.
+func (n *Node) Failed() <-chan error { return n.failure }
+
+func (n *Node) fail(err error) {
+	select {
+	case n.failure <- err:
+	default:
+	}
+}
+
+// WaitReady blocks until the topology lists this node and a leader of every
+// shard has been reached.
+func (n *Node) WaitReady(ctx context.Context) error {
+	for !n.isRegistered() {
+		if !shard.SleepContext(ctx, discoveryInterval) {
+			return fmt.Errorf("node %d has not joined the cluster: %w", n.config.NodeID, ctx.Err())
+		}
+	}
+	for _, route := range n.router.routes {
+		route.probeTargets()
+	}
+	for id, route := range n.router.routes {
+		for ; !route.hasLeader(); route.probeTargets() {
+			if !shard.SleepContext(ctx, discoveryInterval) {
+				return fmt.Errorf("shard %s has no leader: %w", id, ctx.Err())
+			}
+		}
+	}
+	return nil
+}
+
+// Close hands over the node's leaderships and stops it.
+func (n *Node) Close() error {
+	if n.host != nil {
+		ctx, cancel := context.WithTimeout(n.ctx, handOverTimeout)
+		defer cancel()
+		n.host.HandOverLeadership(ctx)
+	}
+	return n.closeOnce()
+}
+
+func (n *Node) shutDown() error {
+	n.cancel()
+	n.transport.Close()
+	n.goroutines.Wait()
+	if n.host == nil {
+		return nil
+	}
+	return n.host.Close()
+}

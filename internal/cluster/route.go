@@ -1,0 +1,212 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/internal/peer"
+	"korvel.example/korvel/internal/shard"
+)
+
+const (
+	minSearchDelay = time.Millisecond
+	maxSearchDelay = 50 * time.Millisecond
+)
+
+var errCallTimeout = fmt.Errorf("no reply from a leader within %v", callTimeoutTicks*callMonitorInterval)
+
+// call is one routed request. The route's mutex guards its mutable fields.
+type call struct {
+	ctx      context.Context
+	message  peer.Message
+	callback func([]byte, error)
+
+	destination shard.NodeID // 0 while the call waits for a leader
+	attempt     int
+	ageTicks    int
+	// mayBeApplied means that an abandoned attempt had an unknown outcome.
+	mayBeApplied bool
+}
+
+// route tracks one shard's leader and the calls to it.
+type route struct {
+	node *Node
+	id   shard.ID
+
+	mutex       sync.Mutex
+	leader      shard.NodeID // 0 if unknown
+	term        uint64
+	calls       map[*call]struct{}
+	probing     []shard.NodeID // have an unanswered probe
+	isSearching bool
+}
+
+func (r *route) startCall(c *call) {
+	r.mutex.Lock()
+	if err := cmp.Or(c.ctx.Err(), r.node.ctx.Err()); err != nil {
+		r.mutex.Unlock()
+		r.failCall(c, err)
+		return
+	}
+	r.calls[c] = struct{}{}
+	leader := r.leader
+	if c.destination = leader; leader == 0 {
+		r.startSearchLocked()
+	}
+	r.mutex.Unlock()
+	if leader != 0 {
+		r.sendAttempt(c, leader, 0)
+	}
+}
+
+func (r *route) sendAttempt(c *call, leader shard.NodeID, attempt int) {
+	r.node.transport.Call(leader, peer.LaneRequest, c.message, func(reply []byte, err error) {
+		r.finishAttempt(c, attempt, reply, decodeError(err))
+	})
+}
+
+func (r *route) finishAttempt(c *call, attempt int, reply []byte, err error) {
+	r.mutex.Lock()
+	if _, isPending := r.calls[c]; !isPending || c.attempt != attempt {
+		r.mutex.Unlock()
+		return
+	}
+	if err != nil && requiresNewLeader(err) {
+		if r.leader == c.destination {
+			r.leader = 0
+		}
+		c.destination, c.mayBeApplied = 0, c.mayBeApplied || errors.Is(err, shard.ErrOutcomeUnknown)
+		r.startSearchLocked()
+		r.mutex.Unlock()
+		return
+	}
+	delete(r.calls, c)
+	r.mutex.Unlock()
+	if c.mayBeApplied && errors.Is(err, shard.ErrNotApplied) {
+		err = &classifiedError{shard.ErrOutcomeUnknown, "outcome unknown: the reply was lost and the retry was refused: " + err.Error()}
+	}
+	c.callback(reply, err)
+}
+
+func (r *route) failCall(c *call, cause error) {
+	outcome := shard.ErrNotApplied
+	if c.mayBeApplied || c.destination != 0 {
+		outcome = shard.ErrOutcomeUnknown
+	}
+	c.callback(nil, fmt.Errorf("%w: shard %s is unavailable: %w", outcome, r.id, cause))
+}
+
+// checkCalls fails expired calls, and probes for a new leader if a call is
+// slow, because a paused or partitioned leader returns no error.
+func (r *route) checkCalls() {
+	var expired []*call
+	hasSlowCall := false
+	r.mutex.Lock()
+	for c := range r.calls {
+		if c.ageTicks++; c.ageTicks > callTimeoutTicks || c.ctx.Err() != nil || r.node.ctx.Err() != nil {
+			delete(r.calls, c)
+			expired = append(expired, c)
+		}
+		hasSlowCall = hasSlowCall || c.ageTicks > 1
+	}
+	r.mutex.Unlock()
+	for _, c := range expired {
+		r.failCall(c, cmp.Or(c.ctx.Err(), r.node.ctx.Err(), errCallTimeout))
+	}
+	if hasSlowCall || len(expired) > 0 {
+		r.probeTargets()
+	}
+}
+
+// startSearchLocked probes with backoff until a leader is known or no call needs one.
+func (r *route) startSearchLocked() {
+	if !r.isSearching {
+		r.isSearching = true
+		r.scheduleSearch(minSearchDelay)
+	}
+}
+
+func (r *route) scheduleSearch(delay time.Duration) {
+	time.AfterFunc(delay, func() {
+		r.mutex.Lock()
+		isNeeded := false
+		for c := range r.calls {
+			if isNeeded = c.destination == 0; isNeeded {
+				break
+			}
+		}
+		r.isSearching = isNeeded
+		r.mutex.Unlock()
+		if isNeeded {
+			r.probeTargets()
+			r.scheduleSearch(min(2*delay, maxSearchDelay))
+		}
+	})
+}
+
+func (r *route) hasLeader() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.leader != 0
+}
+
+func (r *route) probeTargets() {
+	if topology := r.node.topology.Load(); topology != nil {
+		for _, node := range topology.Targets[r.id] {
+			r.probeNode(node, true)
+		}
+	}
+}
+
+// probeNode asks node for the leader, unless an earlier probe is unanswered.
+func (r *route) probeNode(node shard.NodeID, followHint bool) {
+	r.mutex.Lock()
+	isProbing := slices.Contains(r.probing, node)
+	if !isProbing {
+		r.probing = append(r.probing, node)
+	}
+	r.mutex.Unlock()
+	if isProbing {
+		return
+	}
+	// The probe shares the lane of the calls, so it also tests their path.
+	r.node.transport.Call(node, peer.LaneRequest, peer.Message{Method: methodFindLeader, Tag: uint64(r.id)}, func(payload []byte, _ error) {
+		r.mutex.Lock()
+		r.probing = shard.SubtractNodes(r.probing, []shard.NodeID{node})
+		r.mutex.Unlock()
+		var reply leaderReply
+		switch _, err := binary.Decode(payload, binary.LittleEndian, &reply); {
+		case err != nil:
+		case reply.Term != 0:
+			r.adoptLeader(node, reply.Term)
+		case followHint && reply.Leader != 0:
+			r.probeNode(reply.Leader, false)
+		}
+	})
+}
+
+// adoptLeader sends leader every call that is waiting or is at another node.
+func (r *route) adoptLeader(leader shard.NodeID, term uint64) {
+	attempts := map[*call]int{}
+	r.mutex.Lock()
+	if r.leader == 0 || term >= r.term {
+		r.leader, r.term = leader, term
+		for c := range r.calls {
+			if c.destination != leader && c.ctx.Err() == nil {
+				c.mayBeApplied, c.destination = c.mayBeApplied || c.destination != 0, leader
+				c.attempt++
+				attempts[c] = c.attempt
+			}
+		}
+	}
+	r.mutex.Unlock()
+	for c, attempt := range attempts {
+		r.sendAttempt(c, leader, attempt)
+	}
+}

@@ -1,0 +1,103 @@
+package cluster
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"korvel.example/korvel/internal/peer"
+	"korvel.example/korvel/internal/shard"
+)
+
+const (
+	// callMonitorInterval is the resolution of call deadlines, and the time after
+	// which an unanswered call makes the router look for a new leader.
+	callMonitorInterval = 100 * time.Millisecond
+	callTimeoutTicks    = 50
+)
+
+// router implements shard.Router.
+type router struct {
+	node   *Node
+	routes map[shard.ID]*route
+}
+
+func newRouter(node *Node) *router {
+	r := &router{node: node, routes: map[shard.ID]*route{}}
+	for _, id := range listAllShards(node.config.Layout) {
+		r.routes[id] = &route{node: node, id: id, calls: map[*call]struct{}{}}
+	}
+	return r
+}
+
+func (r *router) NodeID() shard.NodeID { return r.node.config.NodeID }
+
+func (r *router) Layout() shard.Layout { return r.node.config.Layout }
+
+func (r *router) Call(ctx context.Context, id shard.ID, method shard.Method, payload []byte) ([]byte, error) {
+	return shard.AwaitCallback(ctx, func(callback func([]byte, error)) { r.CallAsync(ctx, id, method, payload, callback) })
+}
+
+func (r *router) CallAsync(ctx context.Context, id shard.ID, method shard.Method, payload []byte, callback func([]byte, error)) {
+	switch route := r.routes[id]; {
+	case route == nil:
+		callback(nil, fmt.Errorf("%w: shard %s does not exist", shard.ErrNotApplied, id))
+	case len(payload) > shard.MaxCommandBytes:
+		callback(nil, shard.ErrTooLarge)
+	default:
+		message := peer.Message{Method: methodShardRequest, Tag: uint64(id)<<32 | uint64(method), Payload: payload}
+		route.startCall(&call{ctx: ctx, message: message, callback: callback})
+	}
+}
+
+func (r *router) handleShardRequest(from shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
+	r.node.host.HandleRequest(shard.ID(message.Tag>>32), r.buildRequest(from, shard.Method(message.Tag), message.Payload, reply))
+}
+
+func (r *router) buildRequest(from shard.NodeID, method shard.Method, payload []byte, reply peer.ReplyFunc) shard.Request {
+	request := shard.Request{Context: r.node.ctx, From: from, Method: method, Payload: payload, Reply: reply}
+	if from != r.NodeID() {
+		request.Reply = func(payload []byte, err error) { reply(payload, encodeError(err)) }
+	}
+	return request
+}
+
+// leaderReply is the reply to methodFindLeader, whose tag is the shard.
+type leaderReply struct {
+	Leader shard.NodeID
+	// Term is non-zero only if the responder is the established leader.
+	Term uint64
+}
+
+func (r *router) handleFindLeader(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
+	leader, term := r.node.host.GetLeader(shard.ID(message.Tag))
+	reply(binary.Append(nil, binary.LittleEndian, leaderReply{leader, term}))
+}
+
+func (r *router) monitorCalls() {
+	for isActive := true; isActive; {
+		isActive = shard.SleepContext(r.node.ctx, callMonitorInterval)
+		for _, route := range r.routes {
+			route.checkCalls()
+		}
+	}
+}
+
+func (r *router) RegisterNodeHandler(method shard.Method, handler func(shard.Request)) {
+	if method < shard.FirstNodeMethod {
+		panic(fmt.Sprintf("node method %d is reserved", method))
+	}
+	r.node.transport.RegisterHandler(peer.Method(method), func(from shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
+		handler(r.buildRequest(from, method, message.Payload, reply))
+	})
+}
+
+func (r *router) CallNode(ctx context.Context, node shard.NodeID, method shard.Method, payload []byte) ([]byte, error) {
+	reply, err := shard.CallPeer(ctx, r.node.transport, node, peer.LaneRequest, peer.Message{Method: peer.Method(method), Payload: payload})
+	return reply, decodeError(err)
+}
+
+func (r *router) SendToNode(node shard.NodeID, method shard.Method, payload []byte) error {
+	return decodeError(r.node.transport.Send(node, peer.LaneRequest, peer.Message{Method: peer.Method(method), Payload: payload}))
+}

@@ -1,0 +1,136 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"korvel.example/korvel/internal/shard"
+)
+
+const (
+	placementStatusTimeout  = time.Second
+	maxConcurrentShards     = 256
+	statusInspectionTimeout = time.Second
+)
+
+// Status is the health of a cluster.
+type Status struct {
+	// Healthy means that every shard is healthy.
+	Healthy bool          `json:"healthy"`
+	Nodes   []NodeStatus  `json:"nodes"`
+	Shards  []ShardStatus `json:"shards"`
+}
+
+// NodeStatus describes one node.
+type NodeStatus struct {
+	NodeRecord
+	Liveness Liveness `json:"liveness"`
+	// ReplicaCount includes replicas that are being moved to or from the node.
+	ReplicaCount int `json:"replica_count"`
+	LeaderCount  int `json:"leader_count"`
+}
+
+// ShardStatus describes one shard.
+type ShardStatus struct {
+	ID   shard.ID `json:"id"`
+	Name string   `json:"name"`
+	// Leader is 0 if the shard is unavailable.
+	Leader shard.NodeID `json:"leader"`
+	// Replicas are the nodes of the voters.
+	Replicas []shard.NodeID `json:"replicas"`
+	Targets  []shard.NodeID `json:"targets"`
+	// WaitReason is empty if the shard has a leader and a live voter on exactly
+	// its target nodes.
+	WaitReason string `json:"wait_reason,omitempty"`
+}
+
+// GetStatus returns the health of the cluster. It asks the replicas directly,
+// so it is current and also works while shards, or placement, lack a quorum.
+func (n *Node) GetStatus(ctx context.Context) Status {
+	placementContext, cancel := context.WithTimeout(ctx, placementStatusTimeout)
+	defer cancel()
+	var placement placementStatus
+	if n.callPlacement(placementContext, placementGetStatus, nil, &placement) != nil {
+		placement.Topology = n.topology.Load()
+	}
+	topology := placement.Topology
+	if topology == nil {
+		return Status{}
+	}
+	ids := listAllShards(topology.Layout)
+	status := Status{Shards: make([]ShardStatus, len(ids))}
+	var inspections errgroup.Group
+	inspections.SetLimit(maxConcurrentShards)
+	for index, id := range ids {
+		inspections.Go(func() error {
+			status.Shards[index] = describeShard(id, topology.Targets[id], shard.InspectReplicas(ctx, n.transport, id, topology.Targets[id], statusInspectionTimeout))
+			return nil
+		})
+	}
+	_ = inspections.Wait() // no inspection fails
+	status.Healthy = !slices.ContainsFunc(status.Shards, func(s ShardStatus) bool { return s.WaitReason != "" })
+	status.Nodes = describeNodes(placement, status.Shards)
+	return status
+}
+
+// placementStatus is the reply to placementGetStatus.
+type placementStatus struct {
+	Topology *Topology                 `json:"topology"`
+	Liveness map[shard.NodeID]Liveness `json:"liveness"`
+}
+
+func (l *placementLeader) buildStatus() placementStatus {
+	topology := l.getTopology()
+	return placementStatus{topology, l.summarizeReports(topology, l.copyReports()).liveness}
+}
+
+func describeNodes(placement placementStatus, shards []ShardStatus) []NodeStatus {
+	replicaCounts, leaderCounts := map[shard.NodeID]int{}, map[shard.NodeID]int{}
+	for _, s := range shards {
+		leaderCounts[s.Leader]++
+		for _, node := range append(shard.SubtractNodes(s.Replicas, s.Targets), s.Targets...) {
+			replicaCounts[node]++
+		}
+	}
+	var nodes []NodeStatus
+	for _, id := range placement.Topology.listNodeIDs() {
+		nodes = append(nodes, NodeStatus{placement.Topology.Nodes[id], cmp.Or(placement.Liveness[id], LivenessUnknown), replicaCounts[id], leaderCounts[id]})
+	}
+	return nodes
+}
+
+func describeShard(id shard.ID, targets []shard.NodeID, replicas []shard.ReplicaStatus) ShardStatus {
+	status := ShardStatus{ID: id, Name: id.String(), Targets: targets}
+	var reasons []string
+	var responders []shard.NodeID
+	var leaderTerm uint64
+	membership := shard.FindNewestMembership(replicas)
+	for _, replica := range replicas {
+		if membership.HasMember(replica.ID) {
+			responders = append(responders, replica.ID.NodeID())
+		}
+		if replica.IsLeader && replica.Term > leaderTerm {
+			status.Leader, leaderTerm = replica.ID.NodeID(), replica.Term
+		}
+		if replica.WaitReason != "" {
+			reasons = append(reasons, fmt.Sprintf("node %d: %s", replica.ID.NodeID(), replica.WaitReason))
+		}
+	}
+	status.Replicas = shard.ListNodes(membership.Voters)
+	if absent := shard.SubtractNodes(targets, responders); len(absent) > 0 {
+		reasons = append(reasons, fmt.Sprintf("nodes %v: unreachable or without a replica", absent))
+	} else if len(status.Replicas) != len(targets) || len(membership.Learners) > 0 {
+		reasons = append(reasons, fmt.Sprintf("moving replicas to nodes %v", targets))
+	}
+	if status.Leader == 0 && len(reasons) == 0 {
+		reasons = append(reasons, "electing a leader")
+	}
+	status.WaitReason = strings.Join(reasons, ". ")
+	return status
+}

@@ -1,0 +1,289 @@
+package peer
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxQueuedBytes is the queue size above which messages are refused. A
+	// reply cannot be refused, so at twice this size the connection fails.
+	maxQueuedBytes  = 64 << 20
+	maxPendingCalls = 1 << 18
+	readBufferBytes = 4 << 10
+	// maxRetainedBytes is the largest write buffer that is kept for reuse.
+	maxRetainedBytes = 2 << 20
+
+	// Liveness is counted in monitor ticks, so a pause of this process does not
+	// count against its peers.
+	monitorInterval = 250 * time.Millisecond
+	pingTicks       = 2
+	timeoutTicks    = 12
+	idleTicks       = 240
+)
+
+var (
+	errUnresponsive = fmt.Errorf("no data received for %v", timeoutTicks*monitorInterval)
+	errIdle         = errors.New("idle connection closed")
+)
+
+// connection is one TLS connection with its send queue and pending calls.
+type connection struct {
+	transport *Transport
+	node      NodeID
+	// unregister removes an established outbound connection from the transport.
+	// It is nil for an inbound connection.
+	unregister  func()
+	wakeWriter  chan struct{}
+	failed      chan struct{}
+	hasReceived atomic.Bool // since the last monitor tick
+
+	mutex             sync.Mutex
+	failure           error
+	queue             []byte
+	calls             map[uint64]ReplyFunc
+	lastCallID        uint64
+	lastWrittenCallID uint64
+	hasSent           bool // a message, since data was last received
+	silentTickCount   int
+	idleTickCount     int
+}
+
+func newConnection(t *Transport, node NodeID) *connection {
+	return &connection{transport: t, node: node, wakeWriter: make(chan struct{}, 1), failed: make(chan struct{}), calls: map[uint64]ReplyFunc{}}
+}
+
+// serve runs the connection until it fails or the transport closes.
+func (c *connection) serve(socket *secureSocket) {
+	var loops sync.WaitGroup
+	loops.Go(func() { c.fail(c.readFrames(socket)) })
+	loops.Go(func() { c.fail(c.writeFrames(socket)) })
+	select {
+	case <-c.failed:
+	case <-c.transport.ctx.Done():
+		c.fail(net.ErrClosed)
+	}
+	socket.abort()
+	loops.Wait()
+}
+
+func (c *connection) enqueueMessage(message Message, callback ReplyFunc) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.failure != nil {
+		return fmt.Errorf("%w: node %d: %w", ErrNotSent, c.node, c.failure)
+	}
+	if len(c.queue) > maxQueuedBytes || len(c.calls) >= maxPendingCalls {
+		return ErrQueueFull
+	}
+	f := frame{Message: message, frameType: frameMessage}
+	if callback != nil {
+		c.lastCallID++
+		f.callID = c.lastCallID
+		c.calls[f.callID] = callback
+	}
+	c.hasSent, c.idleTickCount = true, 0
+	c.enqueueLocked(f)
+	return nil
+}
+
+func (c *connection) enqueueLocked(f frame) {
+	if len(c.queue) == 0 {
+		select {
+		case c.wakeWriter <- struct{}{}:
+		default:
+		}
+	}
+	c.queue = appendFrame(c.queue, f)
+}
+
+func (c *connection) enqueueResponse(f frame) {
+	c.mutex.Lock()
+	isFull := len(c.queue) > 2*maxQueuedBytes
+	if c.failure == nil && !isFull {
+		c.enqueueLocked(f)
+	}
+	c.mutex.Unlock()
+	if isFull {
+		c.fail(errors.New("reply queue is full"))
+	}
+}
+
+func (c *connection) sendReply(callID uint64, payload []byte, err error) {
+	if len(payload) > MaxPayloadBytes {
+		err = newSizeError(len(payload))
+	}
+	if err == nil {
+		c.enqueueResponse(frame{Message{Payload: payload}, frameReply, callID})
+		return
+	}
+	remote, isRemote := errors.AsType[*RemoteError](err)
+	if !isRemote {
+		remote = &RemoteError{Data: []byte(err.Error())}
+	}
+	c.enqueueResponse(frame{Message{Method: Method(remote.Code), Payload: remote.Data}, frameError, callID})
+}
+
+func (c *connection) writeFrames(socket *secureSocket) error {
+	var buffer []byte
+	for {
+		select {
+		case <-c.wakeWriter:
+		case <-c.failed:
+			return net.ErrClosed
+		}
+		c.mutex.Lock()
+		buffer, c.queue = c.queue, buffer[:0]
+		c.lastWrittenCallID = c.lastCallID
+		c.mutex.Unlock()
+		if err := socket.writeAll(buffer); err != nil {
+			return err
+		}
+		c.transport.writeCount.Add(1)
+		c.transport.sentBytes.Add(uint64(len(buffer)))
+		if cap(buffer) > maxRetainedBytes {
+			buffer = nil
+		}
+	}
+}
+
+// activityReader records each read, so that a large frame on a slow link
+// counts as liveness before it is complete.
+type activityReader struct {
+	io.Reader
+	hasReceived *atomic.Bool
+}
+
+func (r activityReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	r.hasReceived.Store(true)
+	return count, err
+}
+
+func (c *connection) readFrames(socket io.Reader) error {
+	reader := bufio.NewReaderSize(activityReader{socket, &c.hasReceived}, readBufferBytes)
+	for {
+		f, err := readFrame(reader)
+		if err != nil {
+			return err
+		}
+		switch f.frameType {
+		case frameMessage:
+			c.dispatchMessage(f.Message, f.callID)
+		case frameReply:
+			c.completeCall(f.callID, f.Payload, nil)
+		case frameError:
+			c.completeCall(f.callID, nil, &RemoteError{uint16(f.Method), f.Payload})
+		case frameNoHandler:
+			c.completeCall(f.callID, nil, errNoHandler)
+		case framePing, framePong: // activityReader has recorded them
+		default:
+			return fmt.Errorf("unknown frame type %d", f.frameType)
+		}
+	}
+}
+
+func (c *connection) dispatchMessage(message Message, callID uint64) {
+	var reply ReplyFunc
+	if callID != 0 {
+		reply = func(payload []byte, err error) { c.sendReply(callID, payload, err) }
+	}
+	if err := c.transport.dispatch(c.node, message, reply); err != nil && callID != 0 {
+		c.enqueueResponse(frame{frameType: frameNoHandler, callID: callID})
+	}
+}
+
+func (c *connection) completeCall(callID uint64, payload []byte, err error) {
+	c.mutex.Lock()
+	callback := c.calls[callID]
+	delete(c.calls, callID)
+	c.mutex.Unlock()
+	if callback != nil {
+		callback(payload, err)
+	}
+}
+
+func (c *connection) checkLiveness() {
+	check := c.checkOutboundLocked
+	if c.unregister == nil {
+		check = c.checkInboundLocked
+	}
+	c.mutex.Lock()
+	err := check(c.hasReceived.Swap(false))
+	c.mutex.Unlock()
+	if err != nil {
+		c.fail(err)
+	}
+}
+
+// checkOutboundLocked fails a connection that is in use and receives nothing.
+// It pings so that the peer has data to acknowledge during a long call.
+func (c *connection) checkOutboundLocked(hasReceived bool) error {
+	c.idleTickCount++
+	switch {
+	case hasReceived:
+		c.hasSent, c.silentTickCount = false, 0
+	case c.hasSent || len(c.calls) > 0:
+		c.silentTickCount++
+		if c.silentTickCount == pingTicks && c.idleTickCount > 1 {
+			c.enqueueLocked(frame{frameType: framePing})
+		}
+		if c.silentTickCount >= timeoutTicks {
+			return errUnresponsive
+		}
+	case c.idleTickCount >= idleTicks:
+		return errIdle
+	}
+	return nil
+}
+
+// checkInboundLocked sends a pong within pingTicks of receiving any data. It
+// does not wait for a ping, which could be behind a long queue.
+func (c *connection) checkInboundLocked(hasReceived bool) error {
+	c.idleTickCount++
+	if hasReceived {
+		c.idleTickCount = 0
+	}
+	if hasReceived || c.silentTickCount > 0 {
+		c.silentTickCount++
+	}
+	if c.silentTickCount > pingTicks {
+		c.silentTickCount = 0
+		c.enqueueLocked(frame{frameType: framePong})
+	}
+	if c.idleTickCount >= 2*idleTicks {
+		return errIdle
+	}
+	return nil
+}
+
+// fail closes the connection and fails its pending calls. Only the first cause counts.
+func (c *connection) fail(cause error) {
+	c.mutex.Lock()
+	if c.failure != nil {
+		c.mutex.Unlock()
+		return
+	}
+	if c.unregister != nil {
+		c.unregister()
+	}
+	calls, lastWrittenCallID := c.calls, c.lastWrittenCallID
+	c.failure, c.calls, c.queue = cause, nil, nil
+	c.mutex.Unlock()
+	close(c.failed)
+	replyLost := fmt.Errorf("%w: node %d: %w", ErrReplyLost, c.node, cause)
+	notSent := fmt.Errorf("%w: node %d: %w", ErrNotSent, c.node, cause)
+	for callID, callback := range calls {
+		if callID <= lastWrittenCallID {
+			callback(nil, replyLost)
+		} else {
+			callback(nil, notSent)
+		}
+	}
+}

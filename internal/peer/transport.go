@@ -1,0 +1,307 @@
+// Package peer is the node-to-node transport: framed one-way messages and
+// request/reply calls over mutual TLS.
+//
+// A node dials one connection for each peer and Lane on first use, and closes
+// it when idle. Sending never blocks: frames are copied to a bounded queue,
+// and everything queued during one write leaves in the next. Handlers and
+// callbacks run on the connection's read goroutine and must not block.
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// NodeID identifies a node of the cluster. Zero means no node.
+type NodeID uint32
+
+// Method selects the handler of a message.
+type Method uint16
+
+// Lane is a traffic class with its own connection and queue, so that a backlog
+// in one lane does not delay another.
+type Lane uint8
+
+// The lanes.
+const (
+	LaneControl     Lane = iota // heartbeats, votes and probes
+	LaneReplication             // log entries
+	LaneRequest                 // routed requests and push
+	LaneBulk                    // snapshots
+)
+
+// Errors of Send and Call.
+var (
+	// ErrNotSent means that no byte of the message left this node.
+	ErrNotSent = errors.New("message not sent")
+	// ErrQueueFull is the ErrNotSent of a connection whose queue is at its limit.
+	ErrQueueFull = fmt.Errorf("%w: send queue is full", ErrNotSent)
+	// ErrReplyLost means that the connection failed after the request was written.
+	ErrReplyLost = errors.New("connection failed before the reply")
+)
+
+// RemoteError is an error returned by a handler. A handler that replies with a
+// *RemoteError chooses Code and Data; any other error has Code 0 and its text.
+type RemoteError struct {
+	Code uint16
+	Data []byte
+}
+
+func (e *RemoteError) Error() string { return string(e.Data) }
+
+// Message is the content of a one-way message or a request.
+type Message struct {
+	Method Method
+	// Tag is an opaque value that saves callers from prefixing Payload.
+	Tag     uint64
+	Payload []byte
+}
+
+// ReplyFunc receives the outcome of a call.
+type ReplyFunc = func(payload []byte, err error)
+
+// Handler serves a message, whose payload it may retain. It must call reply
+// once; for a one-way message reply does nothing.
+type Handler func(from NodeID, message Message, reply ReplyFunc)
+
+// Config configures a Transport.
+type Config struct {
+	NodeID NodeID
+	// AdvertiseAddress is announced to each peer in the handshake.
+	AdvertiseAddress string
+	// TLS serves both directions. Client certificates are always required.
+	TLS *tls.Config
+	// ResolveAddress returns the address at which this node dials a peer, or "".
+	// announced is the peer's AdvertiseAddress if it is known and has not failed.
+	ResolveAddress func(node NodeID, announced string) string
+	Logger         *slog.Logger
+}
+
+type destination struct {
+	node NodeID
+	lane Lane
+}
+
+// Transport is one node's endpoint. It is safe for concurrent use.
+type Transport struct {
+	config     Config
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	handlers   sync.Map // Method to Handler
+	announced  sync.Map // NodeID to address
+	clusterID  atomic.Uint64
+	writeCount atomic.Uint64
+	sentBytes  atomic.Uint64
+
+	mutex       sync.RWMutex
+	outbound    map[destination]*connection
+	connections map[*connection]struct{}
+}
+
+// NewTransport returns a transport that can send at once, and that accepts
+// connections after StartAccepting.
+func NewTransport(config Config) *Transport {
+	config.TLS = config.TLS.Clone()
+	config.TLS.MinVersion = tls.VersionTLS13
+	config.TLS.DynamicRecordSizingDisabled = true
+	hasCustomVerifier := config.TLS.VerifyConnection != nil || config.TLS.VerifyPeerCertificate != nil
+	if config.TLS.ClientAuth != tls.RequireAnyClientCert || !hasCustomVerifier {
+		config.TLS.ClientAuth = tls.RequireAndVerifyClientCert
+	}
+	t := &Transport{config: config, outbound: map[destination]*connection{}, connections: map[*connection]struct{}{}}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.goroutines.Go(t.monitorConnections)
+	return t
+}
+
+// NodeID returns the ID of the local node.
+func (t *Transport) NodeID() NodeID { return t.config.NodeID }
+
+// SetClusterID makes later handshakes fail with a peer that has a different,
+// non-zero cluster ID.
+func (t *Transport) SetClusterID(id uint64) { t.clusterID.Store(id) }
+
+// RegisterHandler sets the handler of a method.
+func (t *Transport) RegisterHandler(method Method, handler Handler) {
+	t.handlers.Store(method, handler)
+}
+
+// StartAccepting serves inbound connections. Close closes listener.
+func (t *Transport) StartAccepting(listener net.Listener) {
+	t.goroutines.Go(func() {
+		<-t.ctx.Done()
+		_ = listener.Close()
+	})
+	t.goroutines.Go(func() {
+		for {
+			socket, err := listener.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if err != nil {
+				t.config.Logger.Warn("accepting a peer connection failed", "error", err)
+				time.Sleep(monitorInterval)
+				continue
+			}
+			t.goroutines.Go(func() { t.serveInbound(socket) })
+		}
+	})
+}
+
+// Send queues a one-way message. Messages to one node on one lane arrive in
+// order, and may be lost.
+func (t *Transport) Send(node NodeID, lane Lane, message Message) error {
+	return t.submit(node, lane, message, nil)
+}
+
+// Call sends a request. callback runs exactly once, with the reply or with an
+// error that is a *RemoteError or wraps ErrNotSent or ErrReplyLost. For the
+// local node, the handler is called directly and its error is not converted.
+func (t *Transport) Call(node NodeID, lane Lane, message Message, callback ReplyFunc) {
+	if err := t.submit(node, lane, message, callback); err != nil {
+		callback(nil, err)
+	}
+}
+
+func (t *Transport) submit(node NodeID, lane Lane, message Message, callback ReplyFunc) error {
+	if len(message.Payload) > MaxPayloadBytes {
+		return fmt.Errorf("%w: %w", ErrNotSent, newSizeError(len(message.Payload)))
+	}
+	if node == t.config.NodeID {
+		return t.dispatch(node, message, callback)
+	}
+	c, err := t.getOutbound(destination{node, lane})
+	if err != nil {
+		return err
+	}
+	return c.enqueueMessage(message, callback)
+}
+
+var errNoHandler = fmt.Errorf("%w: the node has no handler for the method", ErrNotSent)
+
+func (t *Transport) dispatch(from NodeID, message Message, reply ReplyFunc) error {
+	handler, found := t.handlers.Load(message.Method)
+	if !found {
+		return errNoHandler
+	}
+	if reply == nil {
+		reply = func([]byte, error) {}
+	}
+	handler.(Handler)(from, message, reply)
+	return nil
+}
+
+func (t *Transport) getOutbound(to destination) (*connection, error) {
+	t.mutex.RLock()
+	c := t.outbound[to]
+	t.mutex.RUnlock()
+	if c != nil {
+		return c, nil
+	}
+	return t.createOutbound(to)
+}
+
+func (t *Transport) createOutbound(to destination) (*connection, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, net.ErrClosed)
+	}
+	if t.outbound[to] == nil {
+		c := newConnection(t, to.node)
+		t.outbound[to] = c
+		t.goroutines.Go(func() { t.serveOutbound(to, c) })
+	}
+	return t.outbound[to], nil
+}
+
+// redialDelay is how long sends fail immediately after a failed dial.
+const redialDelay = 50 * time.Millisecond
+
+func (t *Transport) serveOutbound(to destination, c *connection) {
+	unregister := func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.outbound, to)
+	}
+	socket, err := t.dialPeer(to.node)
+	if err != nil {
+		t.announced.Delete(to.node)
+		c.fail(err)
+		time.Sleep(redialDelay)
+		unregister()
+		return
+	}
+	c.unregister = unregister
+	t.serveConnection(c, socket)
+}
+
+func (t *Transport) serveInbound(raw net.Conn) {
+	socket := newSecureSocket(raw, t.config.TLS, tls.Server)
+	node, err := t.exchangeHello(socket)
+	if err != nil {
+		t.config.Logger.Debug("peer handshake failed", "address", raw.RemoteAddr(), "error", err)
+		return
+	}
+	t.serveConnection(newConnection(t, node), socket)
+}
+
+func (t *Transport) serveConnection(c *connection, socket *secureSocket) {
+	t.mutex.Lock()
+	t.connections[c] = struct{}{}
+	t.mutex.Unlock()
+	c.serve(socket)
+	t.mutex.Lock()
+	delete(t.connections, c)
+	t.mutex.Unlock()
+}
+
+func (t *Transport) monitorConnections() {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		t.mutex.RLock()
+		connections := slices.Collect(maps.Keys(t.connections))
+		t.mutex.RUnlock()
+		for _, c := range connections {
+			c.checkLiveness()
+		}
+	}
+}
+
+// Statistics holds a transport's counters.
+type Statistics struct {
+	ConnectionCount int
+	WriteCount      uint64
+	SentBytes       uint64
+}
+
+// GetStatistics returns the current counters.
+func (t *Transport) GetStatistics() Statistics {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return Statistics{len(t.connections), t.writeCount.Load(), t.sentBytes.Load()}
+}
+
+// Close closes the listener and every connection, and fails pending calls.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.goroutines.Wait()
+}

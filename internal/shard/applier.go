@@ -1,0 +1,219 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+var errReplicaStopped = fmt.Errorf("%w: the replica has stopped", ErrNotLeader)
+
+// applier is the part of a replica that its apply goroutine owns.
+type applier struct {
+	tasks    *queue[func()]
+	store    *batchStore
+	state    appliedState
+	results  []any // of the current batch, one for each command
+	observed []any // the non-nil results
+	isDone   bool
+
+	// mutex excludes View while the state or the service's caches change.
+	mutex        sync.RWMutex
+	unavailable  error // non-nil once the replica has stopped or its storage has failed
+	restoreCount int
+}
+
+func (r *replica) startApplier(state appliedState) {
+	a, loop := &r.applier, &r.host.loop
+	a.tasks, a.store, a.state = newQueue[func()](), newBatchStore(r.host.storage.db, r.id), state
+	previous, done := loop.appliersDone[r.id], make(chan struct{})
+	loop.appliersDone[r.id] = done
+	r.host.goroutines.Go(func() {
+		defer close(done)
+		if previous != nil {
+			<-previous
+		}
+		for !a.isDone {
+			<-a.tasks.ready
+			a.tasks.drain(func(task func()) { task() })
+		}
+	})
+}
+
+func (r *replica) stopApplier(deleteData bool) {
+	a := &r.applier
+	a.tasks.push(func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.isDone, a.unavailable = true, errReplicaStopped
+		if !deleteData {
+			return
+		}
+		keys := getKeyRange(r.id)
+		if err := r.host.storage.db.DeleteRange(keys.Start, keys.End, pebble.NoSync); err != nil {
+			r.host.fail(err)
+		}
+	})
+}
+
+// mutateState runs mutate under the exclusive lock and reports whether it
+// succeeded. A failure stops the host.
+func (r *replica) mutateState(mutate func() error) bool {
+	a := &r.applier
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.unavailable == nil {
+		if err := mutate(); err != nil {
+			a.unavailable = errReplicaStopped
+			r.host.fail(err)
+		}
+	}
+	return a.unavailable == nil
+}
+
+// applyBatch is a run of committed entries on its way through the applier.
+type applyBatch struct {
+	message *raftpb.Message
+	// proposals belong to the batch's last commands: a leader proposes every
+	// command after the first entry of its term.
+	proposals []proposal
+	changes   []*raftpb.ConfChange
+	state     appliedState // after the batch
+}
+
+func (r *replica) dispatchEntries(message *raftpb.Message) {
+	batch := &applyBatch{message: message}
+	r.dispatchedIndex = message.Entries[len(message.Entries)-1].GetIndex()
+	if leadership := r.leadership.Load(); leadership != nil {
+		count := 0
+		for ; count < len(leadership.appended) && leadership.appended[count].index <= r.dispatchedIndex; count++ {
+			batch.proposals = append(batch.proposals, leadership.appended[count].proposals...)
+		}
+		leadership.appended = slices.Delete(leadership.appended, 0, count)
+	}
+	r.applier.tasks.push(func() { r.applyEntries(batch) })
+}
+
+func (r *replica) applyEntries(batch *applyBatch) {
+	a := &r.applier
+	if !r.mutateState(func() error { return r.executeBatch(batch) }) {
+		r.failProposals(batch.proposals, errLeadershipLost)
+		return
+	}
+	r.host.events.push(func() { r.finishApply(batch) })
+	r.host.counters.appliedCommands.Add(uint64(len(a.results)))
+	if len(a.observed) > 0 {
+		r.service.ObserveApplied(a.observed)
+	}
+	r.releaseProposals(batch.proposals)
+	for index, result := range a.results[len(a.results)-len(batch.proposals):] {
+		batch.proposals[index].callback(result, nil)
+	}
+	clear(a.results)
+	clear(a.observed)
+	a.results, a.observed = a.results[:0], a.observed[:0]
+}
+
+func (r *replica) executeBatch(batch *applyBatch) error {
+	a := &r.applier
+	for _, entry := range batch.message.Entries {
+		a.state.Applied = EntryID{entry.GetTerm(), entry.GetIndex()}
+		if entry.GetType() == raftpb.EntryNormal {
+			if err := r.executeCommands(entry.Data); err != nil {
+				return err
+			}
+			continue
+		}
+		change, next, err := decodeChange(entry.Data)
+		if err != nil {
+			return err
+		}
+		if next.Version == a.state.Membership.Version+1 {
+			a.state.Membership, batch.changes = next, append(batch.changes, change)
+		}
+	}
+	batch.state = a.state
+	return a.store.commitWrites(a.state, len(batch.changes) > 0)
+}
+
+func (r *replica) executeCommands(data []byte) error {
+	a := &r.applier
+	for len(data) > 0 && a.store.err == nil {
+		command, size := protowire.ConsumeBytes(data)
+		if size < 0 {
+			return fmt.Errorf("entry %d of shard %s: %w", a.state.Applied.Index, r.id, protowire.ParseError(size))
+		}
+		result := r.service.Apply(a.store, slices.Clip(command))
+		if data, a.results = data[size:], append(a.results, result); result != nil {
+			a.observed = append(a.observed, result)
+		}
+	}
+	return a.store.err
+}
+
+// finishApply reports an applied batch to Raft, on the event loop.
+func (r *replica) finishApply(batch *applyBatch) {
+	if r.raft == nil {
+		return
+	}
+	r.applied, r.membership = batch.state.Applied, batch.state.Membership
+	r.log.evictCache(r.applied.Index)
+	if !r.isRestoring { // otherwise Raft already has the snapshot's newer membership
+		for _, change := range batch.changes {
+			r.raft.ApplyConfChange(change)
+		}
+	}
+	for _, response := range batch.message.Responses {
+		r.stepMessage(response)
+	}
+	if !r.membership.HasMember(r.record.ID) {
+		r.destroy()
+	} else if r.role == raft.StateLeader && r.leadership.Load() == nil && r.isCurrentLeader(r.applied.Term) {
+		r.beginLeadership()
+	}
+}
+
+func (r *replica) View(read func(Reader) error) error {
+	r.applier.mutex.RLock()
+	defer r.applier.mutex.RUnlock()
+	if r.applier.unavailable != nil {
+		return r.applier.unavailable
+	}
+	reader := &pebbleReader{source: r.host.storage.db, id: r.id}
+	err := read(reader)
+	return cmp.Or(reader.err, err)
+}
+
+func (r *replica) ViewSnapshot(read func(Reader) error) error {
+	return r.readSnapshot(func(reader *pebbleReader) error { return read(reader) })
+}
+
+// readSnapshot calls read with a Pebble snapshot. Restoring the replica removes
+// data from open Pebble snapshots, so it fails a read that it overlaps.
+func (r *replica) readSnapshot(read func(*pebbleReader) error) error {
+	var snapshot *pebble.Snapshot
+	var restoreCount int
+	if err := r.View(func(Reader) error {
+		r.host.goroutines.Add(1) // keeps Pebble open
+		snapshot, restoreCount = r.host.storage.db.NewSnapshot(), r.applier.restoreCount
+		return nil
+	}); err != nil {
+		return err
+	}
+	defer r.host.goroutines.Done()
+	reader := &pebbleReader{source: snapshot, id: r.id}
+	err := read(reader)
+	reader.recordError(snapshot.Close())
+	return r.View(func(Reader) error {
+		if r.applier.restoreCount != restoreCount {
+			return ErrNotLeader
+		}
+		return cmp.Or(reader.err, err)
+	})
+}

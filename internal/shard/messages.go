@@ -1,0 +1,185 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"korvel.example/korvel/internal/peer"
+	"korvel.example/korvel/internal/shard/wal"
+)
+
+// A methodRaft payload is a sequence of: shard (4 bytes), length (4 bytes),
+// raftpb.Message.
+const raftMessagePrefixBytes = 8
+
+type outboxKey struct {
+	node NodeID
+	lane peer.Lane
+}
+
+func appendRaftMessage(buffer []byte, id ID, message *raftpb.Message) []byte {
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(id))
+	start := len(buffer)
+	buffer, _ = proto.MarshalOptions{AllowPartial: true}.MarshalAppend(buffer, message) // no field can be invalid
+	binary.LittleEndian.PutUint32(buffer[start-4:], uint32(len(buffer)-start))
+	return buffer
+}
+
+func (h *Host) handleRaftFrame(from NodeID, frame peer.Message, reply peer.ReplyFunc) {
+	type shardMessage struct {
+		id      ID
+		message *raftpb.Message
+	}
+	defer reply(nil, nil)
+	var messages []shardMessage
+	for rest := frame.Payload; len(rest) >= raftMessagePrefixBytes; {
+		end, message := raftMessagePrefixBytes+int(binary.LittleEndian.Uint32(rest[4:])), &raftpb.Message{}
+		if end > len(rest) || proto.Unmarshal(rest[raftMessagePrefixBytes:end], message) != nil {
+			h.config.Logger.Warn("dropping a malformed Raft frame", "from", from)
+			return
+		}
+		messages, rest = append(messages, shardMessage{ID(binary.LittleEndian.Uint32(rest)), message}), rest[end:]
+	}
+	h.events.push(func() {
+		for _, m := range messages {
+			h.deliverMessage(m.id, m.message)
+		}
+	})
+}
+
+// deliverMessage enforces I8: only a verified replica with the addressed ID
+// receives a Raft message. Otherwise the leader is asked for a replacement.
+func (h *Host) deliverMessage(id ID, message *raftpb.Message) {
+	r := h.getReplicas()[id]
+	isPresent := r != nil && uint64(r.record.ID) == message.GetTo()
+	switch {
+	case isPresent && r.raft != nil:
+		r.receiveMessage(message)
+	case message.GetType() != raftpb.MsgHeartbeat:
+	case isPresent && !r.needsReadmission():
+		r.ignoredHeartbeatCount++
+	default:
+		payload := binary.LittleEndian.AppendUint64(nil, message.GetTo())
+		_ = h.config.Transport.Send(ReplicaID(message.GetFrom()).NodeID(), peer.LaneControl, // repeated at each heartbeat
+			peer.Message{Method: methodReportMissing, Tag: uint64(id), Payload: payload})
+	}
+}
+
+// sendMessage queues a Raft message for the end of the loop iteration.
+func (r *replica) sendMessage(message *raftpb.Message) {
+	h, to := r.host, ReplicaID(message.GetTo())
+	key := outboxKey{to.NodeID(), peer.LaneControl}
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		if r.deferAppend(message) {
+			return
+		}
+		key.lane = peer.LaneReplication
+	case raftpb.MsgAppResp:
+		// Sharing a frame with the appends of other shards halves the system calls.
+		key.lane = peer.LaneReplication
+	}
+	h.loop.outbox[key] = appendRaftMessage(h.loop.outbox[key], r.id, message)
+	if len(h.loop.outbox[key]) > maxEntryBytes {
+		h.sendRaftFrame(key, h.loop.outbox[key])
+		delete(h.loop.outbox, key)
+	}
+}
+
+func (h *Host) flushOutbox() {
+	for key, payload := range h.loop.outbox {
+		if len(payload) > 0 {
+			h.sendRaftFrame(key, payload)
+			h.loop.outbox[key] = payload[:0]
+		}
+	}
+}
+
+func (h *Host) sendRaftFrame(key outboxKey, payload []byte) {
+	_ = h.config.Transport.Send(key.node, key.lane, peer.Message{Method: methodRaft, Payload: payload}) // Raft retransmits
+}
+
+// deferAppend passes an append to the log reader if it has uncached entries or
+// must stay behind an append that does. It reports whether it did.
+func (r *replica) deferAppend(message *raftpb.Message) bool {
+	h, to := r.host, ReplicaID(message.GetTo())
+	var uncached []uncachedEntry
+	for _, entry := range message.Entries {
+		if !isPlaceholder(entry) {
+			continue
+		}
+		if entry.GetIndex() <= r.log.base.Index {
+			return true // compacted since Raft built the message
+		}
+		uncached = append(uncached, uncachedEntry{entry, *r.log.getEntry(entry.GetIndex())})
+	}
+	if len(uncached) == 0 && r.deferredAppendCounts[to] == 0 {
+		return false
+	}
+	if len(h.logReads) < cap(h.logReads) {
+		r.deferredAppendCounts[to]++
+		h.logReads <- r.buildLogRead(message, uncached)
+	}
+	return true
+}
+
+type uncachedEntry struct {
+	entry    *raftpb.Entry
+	location logEntry
+}
+
+func (r *replica) buildLogRead(message *raftpb.Message, uncached []uncachedEntry) func() {
+	h, to := r.host, ReplicaID(message.GetTo())
+	return func() {
+		if h.loadEntries(uncached) {
+			h.sendRaftFrame(outboxKey{to.NodeID(), peer.LaneReplication}, appendRaftMessage(nil, r.id, message))
+		}
+		h.events.push(func() { r.deferredAppendCounts[to]-- })
+	}
+}
+
+// loadEntries replaces placeholders with data, and reports whether it succeeded.
+func (h *Host) loadEntries(uncached []uncachedEntry) bool {
+	for _, u := range uncached {
+		var err error
+		if u.entry.Data, err = readEntryData(h.storage.log, u.location); err != nil {
+			if errors.Is(err, wal.ErrCorrupt) {
+				h.fail(err)
+			}
+			return false
+		}
+	}
+	return true
+}
+
+func (h *Host) runLogReader() {
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case read := <-h.logReads:
+			read()
+		}
+	}
+}
+
+// probeLeaderNode starts elections before their timeout if a leader's node
+// refuses connections. A false alarm is harmless, because followers that still
+// hear the leader ignore the pre-vote.
+func (h *Host) probeLeaderNode(node NodeID) {
+	h.config.Transport.Call(node, peer.LaneControl, peer.Message{Method: methodRaft}, func(_ []byte, err error) {
+		if err == nil {
+			return
+		}
+		h.events.push(func() {
+			for _, r := range h.getReplicas() {
+				if r.isLeaderSilent() && r.leader.NodeID() == node {
+					r.startCampaign()
+				}
+			}
+		})
+	})
+}

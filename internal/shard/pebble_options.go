@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+func buildPebbleOptions(config HostConfig, fail func(error)) *pebble.Options {
+	options := &pebble.Options{
+		FS:                          config.DataFS,
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   int64(config.BlockCacheBytes),
+		MemTableSize:                uint64(config.MemTableBytes),
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       64,
+		LBaseMaxBytes:               512 << 20,
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },
+		Logger:                      pebbleLogger{config.Logger},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) },
+		},
+	}
+	options.Levels[0].BlockSize = 16 << 10
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.TargetFileSizes[0] = 16 << 20
+	// A flushable ingestion relies on Pebble's log for durability.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Most values are ciphertext, keys and signatures.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.EnsureDefaults()
+	return options
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return, by Pebble's contract.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic(fmt.Sprintf(format, arguments...))
+}
