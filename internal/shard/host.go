@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
@@ -101,6 +102,14 @@ type Host struct {
 // their shards until Start.
 func OpenHost(config HostConfig) (*Host, error) {
 	config.ApplyDefaults()
+	h, err := openHostOnce(config)
+	if pebble.IsCorruptionError(err) { // now recorded, so the next attempt quarantines the state
+		return openHostOnce(config)
+	}
+	return h, err
+}
+
+func openHostOnce(config HostConfig) (*Host, error) {
 	h := &Host{
 		config: config, nodeID: config.Transport.NodeID(), failure: make(chan error, 1), events: newQueue[func()](),
 		snapshotSlots:   make(chan struct{}, maxConcurrentSnapshots),

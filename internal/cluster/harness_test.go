@@ -1,0 +1,201 @@
+package cluster
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"korvel.example/korvel/internal/peer/peertest"
+	"korvel.example/korvel/internal/shard"
+)
+
+var logLevel = flag.Int("log-level", int(slog.LevelWarn), "slog level of the nodes under test")
+
+const (
+	// gatewayID is the gateway-only node from which tests send requests.
+	gatewayID        shard.NodeID = 1000
+	conditionTimeout              = 20 * time.Second
+)
+
+var (
+	accountShard = shard.NewID(shard.KindAccount, 0)
+	firstNodes   = []shard.NodeID{1, 2, 3}
+)
+
+// testCluster runs real nodes in this process, on loopback sockets behind one
+// proxy for each ordered pair, and on disks that lose unsynced writes.
+type testCluster struct {
+	t        testing.TB
+	template Config
+	random   *rand.Rand
+	machines map[shard.NodeID]*machine
+	proxies  map[[2]shard.NodeID]*peertest.Proxy
+	// addresses maps a running node to its listen address.
+	addresses sync.Map
+	gateway   *Node
+}
+
+type machine struct {
+	node             *Node // nil while stopped
+	disk             *vfs.MemFS
+	wrapDisk         func(vfs.FS) vfs.FS
+	runtimeDirectory string
+	zone             string
+	replicas         *sync.Map // shard.ID to shard.Replica
+}
+
+// startTestCluster starts nodes 1 to nodeCount. Up to two more can be added.
+func startTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *testCluster {
+	c := &testCluster{t: t, random: rand.New(rand.NewPCG(1, 1)), machines: map[shard.NodeID]*machine{}, proxies: map[[2]shard.NodeID]*peertest.Proxy{}}
+	c.template = Config{
+		TLS: peertest.NewTLSConfig(t), DataDirectory: "/data", Layout: shard.Layout{AccountShardCount: 1, GroupShardCount: 3},
+		Tuning: shard.Tuning{TickInterval: 40 * time.Millisecond, LogRetentionBytes: 256 << 10, MemTableBytes: 1 << 20, BlockCacheBytes: 8 << 20},
+	}
+	c.machines[gatewayID] = &machine{}
+	for id := shard.NodeID(1); int(id) <= nodeCount+2; id++ {
+		c.machines[id] = &machine{disk: vfs.NewCrashableMem(), runtimeDirectory: t.TempDir(), zone: fmt.Sprint("zone-", id%3)}
+		if int(id) <= nodeCount {
+			c.template.InitialMembers = append(c.template.InitialMembers, Member{ID: id, Zone: c.machines[id].zone})
+		}
+	}
+	for _, apply := range configure {
+		apply(&c.template)
+	}
+	t.Cleanup(func() {
+		for id := range c.machines {
+			c.killNode(id)
+		}
+	})
+	for _, member := range c.template.InitialMembers {
+		c.startNode(member.ID)
+	}
+	c.gateway = c.startNode(gatewayID)
+	c.waitUntilHealthy()
+	return c
+}
+
+func (c *testCluster) getProxy(from, to shard.NodeID) *peertest.Proxy {
+	key := [2]shard.NodeID{from, to}
+	if c.proxies[key] == nil {
+		c.proxies[key] = peertest.NewProxy(c.t, func() string {
+			value, _ := c.addresses.Load(to)
+			address, _ := value.(string)
+			return address
+		})
+	}
+	return c.proxies[key]
+}
+
+func (c *testCluster) startNode(id shard.NodeID) *Node {
+	m, config := c.machines[id], c.template
+	config.NodeID, config.Zone, config.GatewayOnly, config.AddressOverrides = id, m.zone, id == gatewayID, map[shard.NodeID]string{}
+	if config.DataFS, config.RuntimeDirectory = m.disk, m.runtimeDirectory; m.wrapDisk != nil {
+		config.DataFS = m.wrapDisk(m.disk)
+	}
+	for other := range c.machines {
+		config.AddressOverrides[other] = c.getProxy(id, other).Address
+	}
+	m.replicas = &sync.Map{}
+	config.Services = newLedgerServices(m.replicas)
+	config.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.Level(*logLevel)})).With("node", id)
+	var err error
+	config.Listener, err = net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(c.t, err)
+	m.node, err = Start(config)
+	requireNoError(c.t, err)
+	c.addresses.Store(id, config.Listener.Addr().String())
+	return m.node
+}
+
+// killNode stops a node without a handover, and keeps the page cache and the
+// runtime directory.
+func (c *testCluster) killNode(id shard.NodeID) {
+	if m := c.machines[id]; m.node != nil {
+		c.addresses.Delete(id)
+		requireNoError(c.t, m.node.closeOnce())
+		m.node = nil
+	}
+}
+
+// cutPower stops nodes, loses their runtime directories and keeps a random part
+// of their unsynced writes.
+func (c *testCluster) cutPower(ids ...shard.NodeID) {
+	for _, id := range ids {
+		m := c.machines[id]
+		if c.addresses.Delete(id); m.node != nil {
+			m.node.transport.Close()
+		}
+		m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(2), RNG: c.random})
+	}
+	for _, id := range ids {
+		c.killNode(id)
+		requireNoError(c.t, os.RemoveAll(c.machines[id].runtimeDirectory))
+	}
+}
+
+func (c *testCluster) copyDisk(id shard.NodeID) *vfs.MemFS {
+	return c.machines[id].disk.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// setBlocked blocks or unblocks the connections from and to a node.
+func (c *testCluster) setBlocked(id shard.NodeID, outbound, inbound bool) {
+	for other := range c.machines {
+		c.getProxy(id, other).IsBlocked.Store(outbound)
+		c.getProxy(other, id).IsBlocked.Store(inbound)
+	}
+}
+
+func (c *testCluster) getShardStatus(id shard.ID) ShardStatus {
+	shards := c.gateway.GetStatus(c.t.Context()).Shards
+	return shards[slices.IndexFunc(shards, func(s ShardStatus) bool { return s.ID == id })]
+}
+
+func (c *testCluster) findLeader(id shard.ID) (leader shard.NodeID) {
+	waitUntil(c.t, "a leader", func() (bool, any) {
+		status := c.getShardStatus(id)
+		leader = status.Leader
+		return leader != 0, status
+	})
+	return leader
+}
+
+func (c *testCluster) waitUntilStatus(description string, isExpected func(Status) bool) {
+	c.t.Helper()
+	waitUntil(c.t, description, func() (bool, any) {
+		status := c.gateway.GetStatus(c.t.Context())
+		return isExpected(status), status
+	})
+}
+
+func (c *testCluster) waitUntilHealthy() {
+	c.t.Helper()
+	c.waitUntilStatus("a healthy cluster", func(status Status) bool { return status.Healthy })
+}
+
+func waitUntil(t testing.TB, description string, check func() (isMet bool, actual any)) {
+	t.Helper()
+	for deadline := time.Now().Add(conditionTimeout); ; time.Sleep(20 * time.Millisecond) {
+		if isMet, actual := check(); isMet {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting for %s; actual: %+v", description, actual)
+		}
+	}
+}
+
+func requireNoError(t testing.TB, errs ...error) {
+	t.Helper()
+	if err := cmp.Or(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
