@@ -32,6 +32,13 @@ func Connect(ctx context.Context, tlsConfig *tls.Config, seeds []Member) (*Node,
 	config.Layout = topology.Layout
 	n := newNode(config)
 	n.publishTopology(topology)
+	n.goroutines.Go(func() {
+		for shard.SleepContext(n.ctx, config.getReportInterval()) {
+			if newer := n.sampleNewerTopology(); newer != nil {
+				n.publishTopology(newer)
+			}
+		}
+	})
 	return n, nil
 }
 

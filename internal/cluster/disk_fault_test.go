@@ -144,7 +144,24 @@ func TestOldDiskAndLaggingReplicaDoNotServe(t *testing.T) {
 	}
 }
 
-// As above, but B is verified against A, which fails before B has caught up.
+// A rebooted disk may be old, and an empty one cannot vouch for it.
+func TestRebootBesideAnEmptyDiskWaitsForTheOperator(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	w := c.startWorkload()
+	c.cutPower(1, 2)
+	c.machines[1].disk = vfs.NewCrashableMem()
+	c.startNode(1)
+	c.startNode(2)
+	c.requireUnavailable("waiting for intact replicas on nodes [1]")
+	for _, id := range listAllShards(c.template.Layout) {
+		requireNoError(t, c.gateway.RecoverShardUnsafely(t.Context(), id))
+	}
+	w.stopAndVerify() // two disks were intact, so the best log has every acknowledged write
+}
+
+// As in TestOldDiskAndLaggingReplicaDoNotServe, but B is verified against A,
+// which fails before B has caught up.
 func TestVerifiedOldDiskVotesOnlyForTheBestLog(t *testing.T) {
 	t.Parallel()
 	const a, b, lagging = 1, 2, 3
@@ -220,16 +237,26 @@ func TestFullDisk(t *testing.T) {
 	w.stopAndVerify()
 }
 
+// faultyFS extends errorfs to recycled files, which it returns without injection.
+type faultyFS struct{ vfs.FS }
+
+func (fs faultyFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fs.Rename(oldPath, newPath); err != nil {
+		return nil, err
+	}
+	return fs.OpenReadWrite(newPath, category)
+}
+
 // restartWithLogFault restarts a node so that each sync of its log first calls inject.
 func (c *testCluster) restartWithLogFault(id shard.NodeID, inject func() error) *Node {
 	c.killNode(id)
 	c.machines[id].wrapDisk = func(disk vfs.FS) vfs.FS {
-		return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		return faultyFS{errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, ".wal") {
 				return inject()
 			}
 			return nil
-		}))
+		}))}
 	}
 	node := c.startNode(id)
 	c.waitUntilStatus("leaders on the restarted node", func(status Status) bool { return status.Healthy && status.Nodes[id-1].LeaderCount > 0 })

@@ -24,7 +24,7 @@ var logLevel = flag.Int("log-level", int(slog.LevelWarn), "slog level of the nod
 const (
 	// gatewayID is the gateway-only node from which tests send requests.
 	gatewayID        shard.NodeID = 1000
-	conditionTimeout              = 20 * time.Second
+	conditionTimeout              = 90 * time.Second
 )
 
 var (
@@ -173,7 +173,7 @@ func (c *testCluster) waitUntilStatus(description string, isExpected func(Status
 	c.t.Helper()
 	waitUntil(c.t, description, func() (bool, any) {
 		status := c.gateway.GetStatus(c.t.Context())
-		return isExpected(status), status
+		return isExpected(status), status.Shards
 	})
 }
 

@@ -172,6 +172,14 @@ func (n *Node) joinCluster() error {
 	return n.host.Start(initialVoters)
 }
 
+// sampleNewerTopology asks one known node and one seed, at random. It may return nil.
+func (n *Node) sampleNewerTopology() *Topology {
+	current := n.topology.Load()
+	nodes, seeds := current.listNodeIDs(), n.listSeedNodes()
+	newer, _ := n.discoverNodes(n.ctx, []shard.NodeID{nodes[rand.IntN(len(nodes))], seeds[rand.IntN(len(seeds))]}, current.Version)
+	return newer
+}
+
 func (n *Node) isRegistered() bool {
 	topology := n.topology.Load()
 	return topology != nil && topology.Nodes[n.config.NodeID].Address == n.config.AdvertiseAddress
@@ -191,8 +199,7 @@ func (n *Node) refreshTopology() error {
 	}
 	var newer *Topology
 	if err := n.callPlacement(n.ctx, placementReport, report, &newer); err != nil {
-		nodes := append(current.listNodeIDs(), n.listSeedNodes()...)
-		newer, _ = n.discoverNodes(n.ctx, []shard.NodeID{nodes[rand.IntN(len(nodes))], nodes[rand.IntN(len(nodes))]}, current.Version)
+		newer = n.sampleNewerTopology()
 	}
 	if newer == nil {
 		return nil

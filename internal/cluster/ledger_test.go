@@ -192,7 +192,7 @@ func (w *workload) waitForAppends(count uint64) {
 type lazyStatus struct{ cluster *testCluster }
 
 func (s lazyStatus) String() string {
-	return fmt.Sprintf("%+v", s.cluster.gateway.GetStatus(s.cluster.t.Context()))
+	return fmt.Sprintf("%+v", s.cluster.gateway.GetStatus(s.cluster.t.Context()).Shards)
 }
 
 // stopAndVerify checks the history against every replica of a healthy cluster.
