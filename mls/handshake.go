@@ -136,12 +136,13 @@ func (g *Group) ProposeUpdate(leafOptions LeafOptions, options ProposalOptions) 
 	return result, nil
 }
 
-// newReplacementLeaf fills the zero fields of options from previous, which may be nil.
+// newReplacementLeaf fills the zero fields of options from previous. An external
+// commit inherits nothing, because an attacker may have written the leaf that it replaces.
 func (g *Group) newReplacementLeaf(previous *LeafNode, options LeafOptions, source LeafSource) (*ownLeaf, error) {
 	if options.SignatureKey.Private == nil {
 		options.SignatureKey = g.signatureKey
 	}
-	if previous != nil {
+	if g.isMember() {
 		if options.Credential.Type == 0 {
 			options.Credential = previous.Credential
 		}

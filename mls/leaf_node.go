@@ -108,10 +108,10 @@ func (l *LeafNode) marshalTBS(groupID []byte, index LeafIndex) []byte {
 	return appendUint32(wire.AppendVector(content, groupID), index)
 }
 
-// LeafOptions describes a new leaf. A zero field selects the value of the leaf
-// that is replaced, if there is one, and otherwise the stated default.
+// LeafOptions describes a new leaf. A zero field selects the value of the own
+// leaf in Group.Commit and Group.ProposeUpdate, and otherwise the stated default.
 type LeafOptions struct {
-	// Credential and SignatureKey are required if no leaf is replaced.
+	// Credential and SignatureKey have no default.
 	Credential   Credential
 	SignatureKey KeyPair
 	// EncryptionKey is never inherited. The default is a random key.

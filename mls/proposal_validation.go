@@ -53,7 +53,8 @@ func (p *PublicGroup) verifyProposal(config *Config, content *authenticatedConte
 
 // checkProposalSender applies the sender restrictions of RFC 9420 sections 12.1.8 and 12.2.
 func checkProposalSender(proposal *VerifiedProposal, committer Sender) error {
-	proposalType, isAllowed := proposal.Proposal.Type, false
+	var isAllowed bool
+	proposalType := proposal.Proposal.Type
 	switch {
 	case committer.Type == SenderNewMemberCommit:
 		isAllowed = proposal.Reference == nil &&

@@ -21,8 +21,12 @@ type Tree struct {
 	suite  *ciphersuite.Suite
 	root   *treeNode // never nil
 	depth  int
-	// index is built on first use and then updated from each tree to its successor.
-	index atomic.Pointer[indexNode]
+	// index is computed on first use. Until then, indexBase is the nearest earlier
+	// tree that has an index in memory or in its snapshot.
+	index     atomic.Pointer[indexNode]
+	indexBase atomic.Pointer[Tree]
+	// snapshot is set if exactly this tree was loaded from a snapshot.
+	snapshot *snapshotSource
 }
 
 func (t *Tree) newWalker() *treeWalker { return &treeWalker{suite: t.suite} }

@@ -40,11 +40,9 @@ func (t *Tree) ApplyDelta(delta []byte) (*Tree, error) {
 		return nil, w.err
 	}
 	tree, err := d.finishTree("tree delta", t.config, d.readTrustedSubtree(baseRoot, depth), depth)
-	if err == nil && t.index.Load() != nil && !tree.IsPruned() {
-		err = tree.deriveIndex(t)
-	}
 	if err != nil {
 		return nil, err
 	}
+	tree.deferIndex(t)
 	return tree, nil
 }

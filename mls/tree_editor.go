@@ -127,7 +127,7 @@ func (e *treeEditor) addLeaves(leaves []*LeafNode) ([]LeafIndex, error) {
 }
 
 // finish returns the new tree. It checks that keys and identities are unique if
-// requireUniqueness is set, or if the base tree already has the index for it.
+// requireUniqueness is set.
 func (e *treeEditor) finish(requireUniqueness bool) (*Tree, error) {
 	if e.err != nil {
 		return nil, e.err
@@ -137,10 +137,10 @@ func (e *treeEditor) finish(requireUniqueness bool) (*Tree, error) {
 	if err := tree.checkCredentialTypes(); err != nil {
 		return nil, err
 	}
-	if requireUniqueness || e.base.index.Load() != nil {
-		if err := tree.deriveIndex(e.base); err != nil {
-			return nil, err
-		}
+	if !requireUniqueness {
+		tree.deferIndex(e.base)
+	} else if err := tree.deriveIndex(e.base); err != nil {
+		return nil, err
 	}
 	return tree, nil
 }

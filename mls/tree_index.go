@@ -3,8 +3,9 @@ package mls
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
-	"hash/maphash"
 	"slices"
 )
 
@@ -18,14 +19,11 @@ const (
 	indexedFieldCount
 )
 
-var (
-	indexedFieldNames = [indexedFieldCount]string{"encryption_key", "identity", "signature_key"}
-	// fingerprintSeed is secret, so that a member cannot choose colliding keys.
-	fingerprintSeed = maphash.MakeSeed()
-)
+var indexedFieldNames = [indexedFieldCount]string{"encryption_key", "identity", "signature_key"}
 
 // indexEntry packs the fingerprint of a value (32 bits), its field (8 bits) and
 // the node that holds it (24 bits). A match is confirmed against the tree.
+// Snapshots store entries, so this layout is part of their format.
 type indexEntry uint64
 
 const (
@@ -39,7 +37,8 @@ const (
 )
 
 func newIndexEntry(field indexedField, value []byte, node NodeIndex) indexEntry {
-	return indexEntry(maphash.Bytes(fingerprintSeed, value)<<32 | uint64(field)<<indexNodeBits | uint64(node))
+	digest := sha256.Sum256(value)
+	return indexEntry(uint64(binary.BigEndian.Uint32(digest[:]))<<32 | uint64(field)<<indexNodeBits | uint64(node))
 }
 
 func (e indexEntry) node() NodeIndex      { return NodeIndex(e & indexNodeMask) }
@@ -64,6 +63,22 @@ func (n *indexNode) findCandidates(entry indexEntry) []indexEntry {
 	start, _ := slices.BinarySearch(n.bucket, entry&^indexNodeMask)
 	end, _ := slices.BinarySearch(n.bucket, entry|indexNodeMask)
 	return n.bucket[start:end]
+}
+
+// appendEntries appends the encodings of all entries in increasing order.
+func (n *indexNode) appendEntries(dst []byte) []byte {
+	switch {
+	case n == nil:
+	case n.children == nil:
+		for _, entry := range n.bucket {
+			dst = appendUint64(dst, uint64(entry))
+		}
+	default:
+		for _, child := range n.children {
+			dst = child.appendEntries(dst)
+		}
+	}
+	return dst
 }
 
 // applyChanges returns n without removed and with added, which are both sorted.
@@ -173,15 +188,14 @@ func (t *Tree) deriveIndex(base *Tree) (err error) {
 		removed = base.appendTruncatedEntries(w, removed, t.depth)
 	}
 	index = index.applyChanges(indexRootShift, removed, added)
-	// The order by field and node makes the error independent of fingerprintSeed.
-	slices.SortFunc(added, func(a, b indexEntry) int { return cmp.Compare(uint32(a), uint32(b)) })
-	for _, entry := range added {
-		if err := t.checkUnique(w, index, entry); err != nil {
+	for _, entry := range slices.CompactFunc(added, func(a, b indexEntry) bool { return a^b <= indexNodeMask }) {
+		if err := t.checkDistinct(w, index.findCandidates(entry)); err != nil {
 			return cmp.Or(w.err, err)
 		}
 	}
 	if w.err == nil {
 		t.index.Store(index)
+		t.indexBase.Store(nil)
 	}
 	return w.err
 }
@@ -196,15 +210,22 @@ func (t *Tree) appendTruncatedEntries(w *treeWalker, entries []indexEntry, depth
 	return entries
 }
 
-func (t *Tree) checkUnique(w *treeWalker, index *indexNode, entry indexEntry) error {
-	for _, other := range index.findCandidates(entry) {
-		if other != entry && bytes.Equal(t.readEntryValue(w, other), t.readEntryValue(w, entry)) {
+// checkDistinct checks that entries with equal fingerprints have different values.
+func (t *Tree) checkDistinct(w *treeWalker, candidates []indexEntry) error {
+	if len(candidates) < 2 {
+		return nil
+	}
+	nodesByValue := make(map[string]NodeIndex, len(candidates))
+	for _, entry := range candidates {
+		value := string(t.readEntryValue(w, entry))
+		if other, found := nodesByValue[value]; found {
 			cause := ErrDuplicateKey
 			if entry.field() == fieldIdentity {
 				cause = ErrDuplicateIdentity
 			}
-			return fmt.Errorf("%w: nodes %d and %d have the same %s", cause, other.node(), entry.node(), indexedFieldNames[entry.field()])
+			return fmt.Errorf("%w: nodes %d and %d have the same %s", cause, other, entry.node(), indexedFieldNames[entry.field()])
 		}
+		nodesByValue[value] = entry.node()
 	}
 	return nil
 }
@@ -213,9 +234,27 @@ func (t *Tree) readEntryValue(w *treeWalker, entry indexEntry) []byte {
 	return t.readIndexedFields(t.findNode(w, entry.node()), entry.node())[entry.field()]
 }
 
-// loadIndex returns the index, which the first call builds in O(n log n).
+// deferIndex records from which tree the index of t, a successor of base, can be derived.
+func (t *Tree) deferIndex(base *Tree) {
+	indexed := base.indexBase.Load()
+	if base.index.Load() != nil || base.snapshot != nil {
+		indexed = base
+	}
+	if !t.IsPruned() && !base.IsPruned() {
+		t.indexBase.Store(indexed)
+	}
+}
+
+// loadIndex returns the index. The first call derives it from that of an earlier
+// tree or reads it from the snapshot. If neither is possible, for example because
+// the snapshot has been replaced, it rebuilds the index from all nodes.
 func (t *Tree) loadIndex() (*indexNode, error) {
-	if t.index.Load() == nil {
+	base := t.indexBase.Load()
+	switch {
+	case t.index.Load() != nil:
+	case base != nil && t.deriveIndex(base) == nil:
+	case t.snapshot != nil && t.readStoredIndex() == nil:
+	default:
 		if err := t.deriveIndex(nil); err != nil {
 			return nil, err
 		}
@@ -224,8 +263,8 @@ func (t *Tree) loadIndex() (*indexNode, error) {
 }
 
 // FindLeaf returns the member for which [Config.Identity] gives identity, or
-// NoLeaf and nil. The first lookup or uniqueness check on a loaded tree reads all
-// of it; later ones, on that tree and its successors, take O(log n).
+// NoLeaf and nil, in O(log n). The first lookup or uniqueness check on a loaded tree
+// also reads the snapshot's index, which has at most 32 bytes for each member.
 func (t *Tree) FindLeaf(identity []byte) (LeafIndex, *LeafNode, error) {
 	return t.findLeafByField(fieldIdentity, identity)
 }

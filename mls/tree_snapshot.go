@@ -8,20 +8,23 @@ import (
 	"sync/atomic"
 
 	"korvel.example/korvel/mls/ciphersuite"
+	"korvel.example/korvel/mls/wire"
 )
 
 // A snapshot is a header (format version, cipher suite, depth, offset of the root
-// page) followed by pages, children before their parents. A page encodes the
-// subtree under one node, down to the next level that is a multiple of pageHeight.
+// page, length of the index), the index, and pages, children before their parents.
+// A page encodes the subtree under one node, down to the next level that is a
+// multiple of pageHeight. The index is the tree hash, whether identities are
+// indexed, and the sorted entries; it is empty for a pruned tree.
 const (
-	snapshotHeaderSize = 8
+	snapshotHeaderSize = 12
 	pageHeight         = 3
 )
 
 // snapshotSource provides the byte ranges of one snapshot.
 type snapshotSource struct {
-	suite *ciphersuite.Suite
-	size  int64
+	suite             *ciphersuite.Suite
+	size, indexLength int64
 	// data holds the whole snapshot if reader is nil.
 	data   []byte
 	reader io.ReaderAt
@@ -81,7 +84,12 @@ func (s *subtreeStub) load(expectedHash []byte) (*treeNode, error) {
 func (t *Tree) MarshalSnapshot() ([]byte, error) {
 	w := t.newWalker()
 	snapshot := append(make([]byte, 0, t.MemberCount()*leafSizeHint), snapshotFormatVersion)
-	snapshot = append(appendUint16(snapshot, t.suite.ID()), byte(t.depth), 0, 0, 0, 0)
+	snapshot = append(appendUint16(snapshot, t.suite.ID()), byte(t.depth))
+	snapshot, err := t.appendStoredIndex(snapshot[:snapshotHeaderSize])
+	if err != nil {
+		return nil, err
+	}
+	binary.BigEndian.PutUint32(snapshot[snapshotHeaderSize-4:], uint32(len(snapshot)-snapshotHeaderSize))
 	var pageBuffers [maxTreeDepth + 1][]byte
 	var appendSubtree func(page []byte, n *treeNode, level int) []byte
 	writePage := func(n *treeNode, level int) (offset, length uint32) {
@@ -103,12 +111,13 @@ func (t *Tree) MarshalSnapshot() ([]byte, error) {
 	if w.err != nil {
 		return nil, w.err
 	}
-	binary.BigEndian.PutUint32(snapshot[snapshotHeaderSize-4:], rootOffset)
+	binary.BigEndian.PutUint32(snapshot[snapshotHeaderSize-8:], rootOffset)
 	return snapshot, nil
 }
 
 // LoadTree returns the tree in a trusted snapshot, which it does not verify. It
 // takes constant time: subtrees are decoded on first use and alias snapshot.
+// config.Identity, if set, must be equivalent to the one that the snapshot was written with.
 func LoadTree(config *Config, snapshot []byte) (*Tree, error) {
 	return (&snapshotSource{size: int64(len(snapshot)), data: snapshot}).loadRoot(config)
 }
@@ -127,6 +136,7 @@ func (s *snapshotSource) loadRoot(config *Config) (*Tree, error) {
 	header.readFormatVersion(snapshotFormatVersion)
 	s.suite = header.readSuite()
 	depth, rootOffset := header.readDepth(), int64(header.readUint32())
+	s.indexLength = int64(header.readUint32())
 	if err := header.finish("tree snapshot"); err != nil {
 		return nil, err
 	}
@@ -134,5 +144,37 @@ func (s *snapshotSource) loadRoot(config *Config) (*Tree, error) {
 	if err != nil {
 		return nil, err
 	}
-	return d.finishTree("tree snapshot", config, d.readTrustedSubtree(nil, depth), depth)
+	tree, err := d.finishTree("tree snapshot", config, d.readTrustedSubtree(nil, depth), depth)
+	if err != nil {
+		return nil, err
+	}
+	tree.snapshot = s
+	return tree, nil
+}
+
+func (t *Tree) appendStoredIndex(dst []byte) ([]byte, error) {
+	if t.IsPruned() {
+		return dst, nil
+	}
+	index, err := t.loadIndex()
+	return index.appendEntries(wire.AppendOptional(append(dst, t.Hash()...), t.config.Identity != nil)), err
+}
+
+func (t *Tree) readStoredIndex() error {
+	d, err := t.snapshot.newDecoder(snapshotHeaderSize, t.snapshot.indexLength)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(d.readBytes(t.suite.HashSize()), t.Hash()) || d.readOptional() != (t.config.Identity != nil) {
+		d.fail(ErrMalformed, "index of another tree or configuration")
+	}
+	entries := make([]indexEntry, len(d.input)/8)
+	for i := range entries {
+		entries[i] = indexEntry(d.readUint64())
+	}
+	if err := d.finish("tree snapshot"); err != nil {
+		return err
+	}
+	t.index.Store(new(indexNode).applyChanges(indexRootShift, nil, entries))
+	return nil
 }

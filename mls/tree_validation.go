@@ -81,6 +81,9 @@ func (w *treeWalker) validateParents(n *treeNode, index NodeIndex) error {
 // between lists it as unmerged.
 func (w *treeWalker) validateParent(n *treeNode, index NodeIndex) error {
 	parent := w.decodeParent(n)
+	if err := checkPublicKey(w.suite, "encryption_key", parent.encryptionKey); err != nil {
+		return fmt.Errorf("%w: node %d: %w", ErrInvalidTree, index, err)
+	}
 	if !slices.IsSorted(parent.unmergedLeaves) {
 		return fmt.Errorf("%w: unmerged leaves of node %d are not sorted", ErrInvalidTree, index)
 	}
