@@ -63,7 +63,7 @@ func TestStartRejectsInvalidConfig(t *testing.T) {
 		"the cluster has layout":  func(c *Config) { c.Layout.GroupShardCount = 5 },
 	} {
 		config := Config{
-			NodeID: 1, ListenAddress: "127.0.0.1:0", TLS: peertest.NewTLSConfig(t), InitialMembers: []Member{{ID: 1}}, Logger: slog.New(slog.DiscardHandler),
+			NodeID: 1, ListenAddress: "127.0.0.1:0", TLS: peertest.NewTLSConfig(t.Name()), InitialMembers: []Member{{ID: 1}}, Logger: slog.New(slog.DiscardHandler),
 			DataFS: vfs.NewMem(), DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), Services: newLedgerServices(&sync.Map{}),
 		}
 		node, err := Start(config)

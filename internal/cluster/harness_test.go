@@ -58,7 +58,7 @@ type machine struct {
 func startTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(1, 1)), machines: map[shard.NodeID]*machine{}, proxies: map[[2]shard.NodeID]*peertest.Proxy{}}
 	c.template = Config{
-		TLS: peertest.NewTLSConfig(t), DataDirectory: "/data", Layout: shard.Layout{AccountShardCount: 1, GroupShardCount: 3},
+		TLS: peertest.NewTLSConfig(t.Name()), DataDirectory: "/data", Layout: shard.Layout{AccountShardCount: 1, GroupShardCount: 3},
 		Tuning: shard.Tuning{TickInterval: 40 * time.Millisecond, LogRetentionBytes: 256 << 10, MemTableBytes: 1 << 20, BlockCacheBytes: 8 << 20},
 	}
 	c.machines[gatewayID] = &machine{}

@@ -5,26 +5,28 @@ package peertest
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"math/big"
 	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 )
 
-// NewTLSConfig returns a configuration with one self-signed certificate for all nodes.
-func NewTLSConfig(t testing.TB) *tls.Config {
+// NewTLSConfig returns a configuration with one self-signed certificate, which
+// is the same for all callers with the same secret.
+func NewTLSConfig(secret string) *tls.Config {
 	const serverName = "peer.test"
-	public, private, _ := ed25519.GenerateKey(nil) // fails only with a custom reader
-	template := &x509.Certificate{DNSNames: []string{serverName}, NotAfter: time.Now().Add(24 * time.Hour)}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
-	if err != nil {
-		t.Fatal(err)
-	}
-	certificate, err := x509.ParseCertificate(encoded)
-	if err != nil {
-		t.Fatal(err)
+	seed := sha256.Sum256([]byte(secret))
+	private := ed25519.NewKeyFromSeed(seed[:])
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), DNSNames: []string{serverName}, NotAfter: time.Unix(1<<33, 0)}
+	encoded, createErr := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
+	certificate, parseErr := x509.ParseCertificate(encoded)
+	if err := errors.Join(createErr, parseErr); err != nil {
+		panic(err) // the template is constant
 	}
 	pool := x509.NewCertPool()
 	pool.AddCert(certificate)
