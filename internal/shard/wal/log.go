@@ -197,7 +197,9 @@ func (l *Log) TruncateBefore(position uint64) error {
 			l.mutex.Unlock()
 			return nil
 		}
-		path, isRecycled := l.getSegmentPath(l.segments[0].Sequence), len(l.spares) < maxSpareCount
+		path := l.getSegmentPath(l.segments[0].Sequence)
+		// A crash during an earlier rename may have left both names.
+		isRecycled := len(l.spares) < maxSpareCount && !slices.Contains(l.spares, path+spareSuffix)
 		l.segments = l.segments[1:]
 		l.mutex.Unlock()
 		// Syncing each removal keeps the remaining sequence contiguous after a crash.
