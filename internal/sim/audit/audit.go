@@ -1,0 +1,194 @@
+// Package audit reads final logs through the public API and reduces them to history entries.
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const fetchBytes = 1 << 20
+
+// Caller sends a request in an authenticated session.
+type Caller interface {
+	Call(context.Context, *korvelv1.Request) (*korvelv1.Response, error)
+}
+
+// FetchGroupLog returns every record of groupID that caller can read, or those before an error.
+func FetchGroupLog(ctx context.Context, caller Caller, groupID []byte) (records []*korvelv1.Record, err error) {
+	for cursor := uint64(0); ; {
+		fetch := &korvelv1.FetchRequest{AfterSequence: cursor, MaxBytes: fetchBytes}
+		response, err := caller.Call(ctx, &korvelv1.Request{GroupId: groupID, Body: &korvelv1.Request_Fetch{Fetch: fetch}})
+		page := response.GetFetch()
+		if err != nil || len(page.GetRecords()) == 0 {
+			return records, err
+		}
+		records = append(records, page.Records...)
+		if cursor = records[len(records)-1].Sequence; cursor >= page.HeadSequence {
+			return records, nil
+		}
+	}
+}
+
+// FetchAccount returns the records and memberships of caller's account.
+func FetchAccount(ctx context.Context, caller Caller) (*korvelv1.AccountUpdate, error) {
+	account, cursors := &korvelv1.AccountUpdate{}, &korvelv1.SyncAccountRequest{}
+	for {
+		response, err := caller.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_SyncAccount{SyncAccount: cursors.CloneVT()}})
+		if err != nil {
+			return nil, err
+		}
+		page := response.GetAccount()
+		account.Records = append(account.Records, page.GetRecords()...)
+		account.Memberships = append(account.Memberships, page.GetMemberships()...)
+		for _, record := range page.GetRecords() {
+			cursors.AfterSequence = record.Sequence
+		}
+		cursors.AfterMembershipVersion = page.GetMembershipVersion()
+		if !page.GetHasMore() && cursors.AfterSequence >= page.GetHeadSequence() {
+			return account, nil
+		}
+	}
+}
+
+// leaf is the owner of one leaf of the ratchet tree. The zero value is a blank leaf.
+type leaf struct {
+	user            string
+	revocationCount uint64
+}
+
+// replay follows a group's leaves through its log (RFC 9420 §12.3), without cryptography.
+type replay struct {
+	log       *history.GroupLog
+	parseUser func(string) uint32
+	leaves    []leaf
+}
+
+// BuildGroupLog reduces records, a log from its creation, to digests and changes of membership.
+func BuildGroupLog(group uint64, records []*korvelv1.Record, parseUser func(string) uint32) *history.GroupLog {
+	r := replay{log: &history.GroupLog{Group: group}, parseUser: parseUser}
+	for _, record := range records {
+		if err := r.applyRecord(record); err != nil {
+			r.log.Error = fmt.Sprintf("record %d: %v", record.Sequence, err)
+			break
+		}
+	}
+	return r.log
+}
+
+func (r *replay) applyRecord(record *korvelv1.Record) error {
+	if expected := uint64(len(r.log.Records) + 1); record.Sequence != expected {
+		return fmt.Errorf("expected sequence %d", expected)
+	}
+	r.log.Records = append(r.log.Records, &history.Record{Kind: record.Kind, Epoch: record.Epoch, Digest: history.ComputeDigest(record.Body)})
+	switch record.Kind {
+	case korvelv1.Record_CREATION:
+		// The record has no credential. No simulated sibling creates a group, so the count is 0.
+		r.setLeaf(r.findBlankLeaf(), leaf{user: record.User})
+	case korvelv1.Record_COMMIT:
+		return r.applyCommit(record)
+	}
+	return nil
+}
+
+func parseHandshake(data []byte, contentType mls.ContentType) (*mls.FramedContent, error) {
+	message, err := mls.ParseMessage(data)
+	if err != nil {
+		return nil, err
+	}
+	if message.Public == nil || message.Public.ContentType != contentType {
+		return nil, fmt.Errorf("expected a PublicMessage of content type %v", contentType)
+	}
+	return &message.Public.FramedContent, nil
+}
+
+func (r *replay) applyCommit(record *korvelv1.Record) error {
+	commit, err := parseHandshake(record.Body, mls.ContentCommit)
+	if err != nil {
+		return err
+	}
+	var proposals []*mls.FramedContent
+	for _, data := range record.Proposals {
+		proposal, err := parseHandshake(data, mls.ContentProposal)
+		if err != nil {
+			return err
+		}
+		proposals = append(proposals, proposal)
+	}
+	for _, entry := range commit.Commit.Proposals {
+		if entry.Proposal != nil {
+			proposals = append(proposals, &mls.FramedContent{Proposal: entry.Proposal})
+		}
+	}
+	for _, proposalType := range []mls.ProposalType{mls.ProposalUpdate, mls.ProposalRemove, mls.ProposalAdd} {
+		for _, content := range proposals {
+			if content.Proposal.Type == proposalType && err == nil {
+				err = r.applyProposal(content)
+			}
+		}
+	}
+	switch path := commit.Commit.Path; {
+	case err != nil || path == nil:
+		return err
+	case commit.Sender.Type == mls.SenderNewMemberCommit:
+		return r.replaceLeaf(r.findBlankLeaf(), path.Leaf)
+	default:
+		return r.replaceLeaf(int(commit.Sender.Index), path.Leaf)
+	}
+}
+
+func (r *replay) applyProposal(content *mls.FramedContent) error {
+	switch proposal := content.Proposal; proposal.Type {
+	case mls.ProposalUpdate:
+		return r.replaceLeaf(int(content.Sender.Index), proposal.Leaf)
+	case mls.ProposalRemove:
+		return r.replaceLeaf(int(proposal.Removed), nil)
+	default:
+		return r.replaceLeaf(r.findBlankLeaf(), proposal.KeyPackage.Leaf)
+	}
+}
+
+func (r *replay) findBlankLeaf() int {
+	if index := slices.Index(r.leaves, leaf{}); index >= 0 {
+		return index
+	}
+	r.leaves = append(r.leaves, leaf{})
+	return len(r.leaves) - 1
+}
+
+// replaceLeaf blanks the leaf at index if node is nil.
+func (r *replay) replaceLeaf(index int, node *mls.LeafNode) error {
+	if index >= len(r.leaves) {
+		return fmt.Errorf("leaf index %d is outside the %d leaves", index, len(r.leaves))
+	}
+	var next leaf
+	if node != nil {
+		parsed, err := credential.Parse(node.Credential.Identity)
+		if err != nil {
+			return err
+		}
+		next = leaf{parsed.User, parsed.RevocationCount}
+	}
+	r.setLeaf(index, next)
+	return nil
+}
+
+// setLeaf records the change. The removal and the join of a resync become one change.
+func (r *replay) setLeaf(index int, next leaf) {
+	previous := r.leaves[index]
+	if r.leaves[index] = next; next == previous {
+		return
+	}
+	change := &history.LeafChange{Sequence: uint64(len(r.log.Records)), Removed: next.user == "", RevocationCount: next.revocationCount}
+	change.User = r.parseUser(cmp.Or(next.user, previous.user))
+	if last := len(r.log.Leaves) - 1; last >= 0 && r.log.Leaves[last].Sequence == change.Sequence && r.log.Leaves[last].User == change.User {
+		r.log.Leaves = r.log.Leaves[:last]
+	}
+	r.log.Leaves = append(r.log.Leaves, change)
+}

@@ -1,0 +1,139 @@
+// Package check tests a client history against the promises P1-P7. It is written from the promises
+// and the public API, and imports no server code.
+//
+// The reference for each group is its log as fetched after the run. Everything that clients were
+// told earlier must agree with it. Times are compared only within one worker, so no result depends
+// on clock synchronisation.
+package check
+
+import (
+	"fmt"
+
+	"korvel.example/korvel/internal/sim/history"
+)
+
+// maxViolationsPerPromise bounds the violations that are described; all are counted.
+const maxViolationsPerPromise = 20
+
+// Violation is one broken promise.
+type Violation struct {
+	Promise string `json:"promise"`
+	Detail  string `json:"detail"`
+}
+
+// RevocationResult is the verification of one revocation.
+type RevocationResult struct {
+	GroupCount, VerifiedGroupCount, MaxAttemptCount int
+}
+
+// Result is the outcome of CheckHistory. Revocations is parallel to the history's.
+type Result struct {
+	Violations      []Violation
+	ViolationCounts map[string]uint64
+	CheckedCounts   map[string]uint64
+	Revocations     []RevocationResult
+}
+
+type deviceGroup struct {
+	device uint32
+	group  uint64
+}
+
+type checker struct {
+	Result
+	history       *history.History
+	devices       map[uint32]*history.Device
+	devicesByUser map[uint32][]*history.Device
+	attempts      map[uint32][]*history.Attempt // by device
+	claims        map[uint32][]*history.Attempt // by the KeyPackage's user
+	groups        map[uint64]*group
+	groupsByUser  map[uint32][]*group
+	streams       map[deviceGroup]*history.Stream
+}
+
+// CheckHistory checks h against every promise.
+func CheckHistory(h *history.History) *Result {
+	c := newChecker(h)
+	for _, log := range h.Logs {
+		c.checkLog(c.groups[log.Group])
+	}
+	c.checkAcknowledgements()
+	c.checkRefusals()
+	c.checkQuorumLosses()
+	c.checkObservations()
+	c.checkGenerations()
+	c.checkStreams()
+	for _, revocation := range h.Revocations {
+		c.Revocations = append(c.Revocations, c.checkRevocation(revocation))
+	}
+	return &c.Result
+}
+
+func newChecker(h *history.History) *checker {
+	c := &checker{
+		Result: Result{
+			Violations: []Violation{}, ViolationCounts: map[string]uint64{},
+			CheckedCounts: map[string]uint64{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0, "P6": 0, "P7": 0},
+		},
+		history: h, devices: map[uint32]*history.Device{}, devicesByUser: map[uint32][]*history.Device{},
+		attempts: map[uint32][]*history.Attempt{}, claims: map[uint32][]*history.Attempt{},
+		groups: map[uint64]*group{}, groupsByUser: map[uint32][]*group{},
+		streams: make(map[deviceGroup]*history.Stream, len(h.Streams)),
+	}
+	for _, device := range h.Devices {
+		c.devices[device.Index] = device
+		c.devicesByUser[device.User] = append(c.devicesByUser[device.User], device)
+	}
+	for _, log := range h.Logs {
+		g := newGroup(log)
+		c.groups[log.Group] = g
+		for user := range g.leavesByUser {
+			c.groupsByUser[user] = append(c.groupsByUser[user], g)
+		}
+	}
+	for _, attempt := range h.Attempts {
+		c.attempts[attempt.Device] = append(c.attempts[attempt.Device], attempt)
+		if g := c.groups[attempt.Group]; g != nil && isWrite(attempt) {
+			g.attemptsByDigest[attempt.Digest] = append(g.attemptsByDigest[attempt.Digest], attempt)
+		} else if attempt.Operation == history.Attempt_CLAIM {
+			c.claims[attempt.User] = append(c.claims[attempt.User], attempt)
+		}
+	}
+	for _, stream := range h.Streams {
+		c.streams[deviceGroup{stream.Device, stream.Group}] = stream
+	}
+	return c
+}
+
+// isViolated counts one observation tested against promise, and returns !holds.
+func (c *checker) isViolated(promise string, holds bool) bool {
+	c.CheckedCounts[promise]++
+	return !holds
+}
+
+func (c *checker) addViolation(promise, format string, arguments ...any) {
+	if c.ViolationCounts[promise]++; c.ViolationCounts[promise] <= maxViolationsPerPromise {
+		c.Violations = append(c.Violations, Violation{promise, fmt.Sprintf(format, arguments...)})
+	}
+}
+
+// require is isViolated and addViolation in one call, for checks that are not made per record.
+func (c *checker) require(promise string, holds bool, format string, arguments ...any) bool {
+	if c.isViolated(promise, holds) {
+		c.addViolation(promise, format, arguments...)
+	}
+	return holds
+}
+
+func isWrite(attempt *history.Attempt) bool {
+	return attempt.Operation == history.Attempt_SEND || attempt.Operation == history.Attempt_COMMIT
+}
+
+// loadOrStore returns the value first stored under key.
+func loadOrStore[K comparable, V any](values map[K]V, key K, value V) V {
+	if first, ok := values[key]; ok {
+		return first
+	}
+	values[key] = value
+	return value
+}

@@ -1,0 +1,88 @@
+package plan
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/internal/sim/workload"
+)
+
+func buildPlan(t *testing.T, name string, seed int64) *Plan {
+	t.Helper()
+	w, err := workload.Load("../../../workloads/" + name + ".toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Seed = seed
+	return Build(w)
+}
+
+func assertNear(t *testing.T, name string, actual int, expected float64) {
+	t.Helper()
+	if math.Abs(float64(actual)/expected-1) > 0.06 {
+		t.Errorf("%s = %d, expected about %.0f", name, actual, expected)
+	}
+}
+
+func TestSeedDeterminesThePlan(t *testing.T) {
+	expandPlan := func(seed int64) []any {
+		p := buildPlan(t, "random", seed)
+		return []any{p.Groups, slices.Collect(p.GenerateTraffic()), p.ListFaults()}
+	}
+	first, repeated, other := expandPlan(1), expandPlan(1), expandPlan(2)
+	for index := range first {
+		if !reflect.DeepEqual(first[index], repeated[index]) || reflect.DeepEqual(first[index], other[index]) {
+			t.Errorf("%T is not a function of the seed", first[index])
+		}
+	}
+}
+
+func TestPopulationMatchesTheWorkload(t *testing.T) {
+	p := buildPlan(t, "faults", 1)
+	var ordinaryMemberships, memberships, onlineCount, fillerCount int
+	for index, user := range p.Users {
+		if onlineCount += user.OnlineCount; !p.IsRevoked(index) {
+			ordinaryMemberships += user.GroupCount
+		} else if r := p.Revocations[index]; user.GroupCount != r.GroupCount || !slices.Equal(r.Groups[:2], []int{0, 1}) {
+			t.Errorf("user %d is in %d groups, expected %d that start with the hot groups", index, user.GroupCount, r.GroupCount)
+		}
+	}
+	for index, group := range p.Groups {
+		memberships, fillerCount = memberships+len(group.Members), fillerCount+len(group.Fillers)
+		if distinct := slices.Compact(slices.Sorted(slices.Values(group.Members))); len(distinct) != len(group.Members) || p.IsRevoked(int(group.Members[0])) {
+			t.Errorf("group %d has a duplicate member or a revoked owner", index)
+		}
+	}
+	assertNear(t, "size of the hot group", len(p.Groups[0].Members), 300)
+	assertNear(t, "memberships of ordinary users", ordinaryMemberships, (2000-41)*100)
+	assertNear(t, "online devices", onlineCount, (2000-41)*3.55*0.3)
+	assertNear(t, "fillers", fillerCount, float64(memberships)*0.2)
+}
+
+func TestTrafficMatchesRatesAndMembership(t *testing.T) {
+	p := buildPlan(t, "faults", 1)
+	p.Workload.Duration.Duration = time.Minute
+	isMember, counts := map[membershipKey]bool{}, map[OperationKind]int{}
+	for index, group := range p.Groups {
+		for _, user := range group.Members {
+			isMember[membershipKey{index, user}] = true
+		}
+	}
+	for o := range p.GenerateTraffic() {
+		if counts[o.Kind]++; o.Kind != OperationReconnect && !isMember[membershipKey{o.Group, int32(o.User)}] {
+			t.Fatalf("%+v: the sender is not a member", o)
+		}
+		if target := (membershipKey{o.Group, int32(o.Target)}); o.Kind == OperationAdd || o.Kind == OperationRemove {
+			if isMember[target] == (o.Kind == OperationAdd) || o.Target == o.User || p.IsRevoked(o.Target) {
+				t.Fatalf("%+v: invalid target", o)
+			}
+			isMember[target] = o.Kind == OperationAdd
+		}
+	}
+	for kind, rate := range map[OperationKind]float64{OperationSend: 4020, OperationUpdate: 320, OperationAdd: 80, OperationRemove: 40, OperationReconnect: 20} {
+		assertNear(t, kind.String(), counts[kind], rate*60)
+	}
+}

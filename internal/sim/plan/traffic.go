@@ -1,0 +1,200 @@
+package plan
+
+import (
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// OperationKind is the type of a background operation.
+type OperationKind int
+
+// The background operations.
+const (
+	OperationSend OperationKind = iota
+	OperationUpdate
+	OperationAdd
+	OperationRemove
+	OperationReconnect
+)
+
+// String returns the operation's name in reports.
+func (k OperationKind) String() string {
+	return [...]string{"send", "update", "add", "remove", "reconnect"}[k]
+}
+
+const (
+	// membershipCooldown is how long after an add or a removal its user is not drawn in that group.
+	membershipCooldown = 20 * time.Second
+	maxDrawCount       = 32
+)
+
+// Operation is one scheduled action of a background device.
+type Operation struct {
+	At           time.Duration
+	Kind         OperationKind
+	User, Device int
+	Group        int
+	// Target is the user who is added or removed.
+	Target       int
+	MessageBytes int
+}
+
+type membershipKey struct {
+	group int
+	user  int32
+}
+
+// trafficSource is one Poisson process. A negative group means a Zipf draw for each operation.
+type trafficSource struct {
+	kind  OperationKind
+	group int
+	rate  float64
+}
+
+// trafficGenerator tracks the membership that the operations drawn so far lead to.
+type trafficGenerator struct {
+	*Plan
+	random         *rand.Rand
+	now            time.Duration
+	rankedGroups   []int
+	ranks          weightedChoice
+	onlineUsers    weightedChoice
+	changedMembers map[int][]int32
+	cooldownEnds   map[membershipKey]time.Duration
+}
+
+// GenerateTraffic yields the operations of the measured phase, for all workers, in time order.
+// Only groups with an online member carry traffic.
+func (p *Plan) GenerateTraffic() iter.Seq[Operation] {
+	return func(yield func(Operation) bool) {
+		g := p.newTrafficGenerator()
+		sources := g.listSources()
+		if len(sources) == 0 {
+			return
+		}
+		rates := newWeightedChoice(len(sources), func(i int) float64 { return sources[i].rate })
+		for seconds := 0.0; ; {
+			seconds += g.random.ExpFloat64() / rates.getTotal()
+			g.now = time.Duration(seconds * float64(time.Second))
+			if seconds >= p.Workload.Duration.Seconds() || !yield(g.drawOperation(sources[rates.drawIndex(g.random)])) {
+				return
+			}
+		}
+	}
+}
+
+func (p *Plan) newTrafficGenerator() *trafficGenerator {
+	g := &trafficGenerator{
+		Plan: p, random: p.NewRandom("traffic", 0),
+		changedMembers: map[int][]int32{}, cooldownEnds: map[membershipKey]time.Duration{},
+	}
+	g.rankedGroups = slices.DeleteFunc(g.random.Perm(len(p.Groups)), func(group int) bool {
+		return group < p.HotGroupCount || !p.isOnline(p.Groups[group].Members[0])
+	})
+	exponent := p.Workload.Traffic.ZipfExponent
+	g.ranks = newWeightedChoice(len(g.rankedGroups), func(rank int) float64 { return math.Pow(float64(rank+1), -exponent) })
+	g.onlineUsers = newWeightedChoice(len(p.Users), func(user int) float64 { return float64(p.Users[user].OnlineCount) })
+	return g
+}
+
+func (g *trafficGenerator) listSources() []trafficSource {
+	if g.onlineUsers.getTotal() == 0 {
+		return nil
+	}
+	traffic, mix := g.Workload.Traffic, g.Workload.Traffic.CommitMix
+	sources := []trafficSource{{OperationReconnect, 0, traffic.ReconnectsPerSecond}, {OperationSend, -1, traffic.MessagesPerSecond}}
+	if traffic.CommitsPerSecond > 0 {
+		scale := traffic.CommitsPerSecond / (mix.Update + mix.Add + mix.Remove)
+		sources = append(sources, trafficSource{OperationUpdate, -1, mix.Update * scale},
+			trafficSource{OperationAdd, -1, mix.Add * scale}, trafficSource{OperationRemove, -1, mix.Remove * scale})
+	}
+	group := 0
+	for _, hot := range g.Workload.HotGroups {
+		for range hot.Count {
+			sources = append(sources, trafficSource{OperationSend, group, hot.MessagesPerSecond}, trafficSource{OperationUpdate, group, hot.CommitsPerSecond})
+			group++
+		}
+	}
+	return slices.DeleteFunc(sources, func(s trafficSource) bool { return s.rate == 0 || s.group < 0 && len(g.ranks) == 0 })
+}
+
+// drawOperation draws again while the group has no user to add or remove, and then falls back to an update.
+func (g *trafficGenerator) drawOperation(source trafficSource) Operation {
+	operation := Operation{At: g.now, Kind: source.kind, Group: source.group}
+	for drawCount := 1; source.group < 0; drawCount++ {
+		operation.Group = g.rankedGroups[g.ranks.drawIndex(g.random)]
+		if drawCount == maxDrawCount {
+			operation.Kind = OperationUpdate
+		}
+		if g.drawTarget(&operation) {
+			break
+		}
+	}
+	if source.kind == OperationReconnect {
+		operation.User = g.onlineUsers.drawIndex(g.random)
+	} else {
+		operation.User = int(g.drawSender(operation.Group))
+	}
+	user := g.Users[operation.User]
+	operation.Device = user.FirstDevice + g.random.IntN(user.OnlineCount)
+	if source.kind == OperationSend {
+		operation.MessageBytes = drawLogUniform(g.random, g.Workload.Traffic.MessageBytes)
+	}
+	return operation
+}
+
+func (g *trafficGenerator) getMembers(group int) []int32 {
+	if members, ok := g.changedMembers[group]; ok {
+		return members
+	}
+	return g.Groups[group].Members
+}
+
+func (g *trafficGenerator) isInCooldown(group int, user int32) bool {
+	return g.now < g.cooldownEnds[membershipKey{group, user}]
+}
+
+// drawTarget completes an add or a removal, and reports whether the operation is possible.
+func (g *trafficGenerator) drawTarget(operation *Operation) bool {
+	members := g.getMembers(operation.Group)
+	var target int32
+	switch operation.Kind {
+	case OperationAdd:
+		first, end := g.GetOrdinaryUsers(int(members[0]))
+		target = int32(first + g.random.IntN(end-first))
+		if len(members) >= korvelv1.MaxGroupMembers || slices.Contains(members, target) {
+			return false
+		}
+		members = append(slices.Clip(members), target)
+	case OperationRemove:
+		index := g.random.IntN(len(members))
+		if target = members[index]; len(members) <= 2 || index == 0 || g.IsRevoked(int(target)) {
+			return false
+		}
+		members = slices.Concat(members[:index], members[index+1:])
+	default:
+		return true
+	}
+	if g.isInCooldown(operation.Group, target) {
+		return false
+	}
+	operation.Target = int(target)
+	g.changedMembers[operation.Group] = members
+	g.cooldownEnds[membershipKey{operation.Group, target}] = g.now + membershipCooldown
+	return true
+}
+
+func (g *trafficGenerator) drawSender(group int) int32 {
+	members := g.getMembers(group)
+	for range maxDrawCount {
+		if user := members[g.random.IntN(len(members))]; g.isOnline(user) && !g.isInCooldown(group, user) {
+			return user
+		}
+	}
+	return members[0]
+}

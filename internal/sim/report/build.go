@@ -1,0 +1,119 @@
+package report
+
+import (
+	"slices"
+	"time"
+
+	"korvel.example/korvel/internal/sim/check"
+	"korvel.example/korvel/internal/sim/history"
+)
+
+// A worker is saturated beyond either of these limits.
+const (
+	maxScheduleLag        = 20 * time.Millisecond
+	maxMachineCPUFraction = 0.9
+)
+
+const sharingDescription = "Background devices of one worker share connections, public tree nodes and " +
+	"signature verification results, but no secrets or decryption. Siblings of revoked users share nothing."
+
+// Build checks h, which has at least one summary, and returns its report.
+func Build(h *history.History) *Report {
+	result := check.CheckHistory(h)
+	r := &Report{
+		Workload: h.Summaries[0].Workload, Seed: h.Summaries[0].Seed, Errors: []string{},
+		Violations: result.Violations, ViolationCounts: result.ViolationCounts, Checked: result.CheckedCounts,
+		Revocations: []Revocation{}, Faults: []Fault{},
+	}
+	r.addTotals(h.Summaries)
+	r.addLatencies(h.Summaries)
+	convertToSeconds := func(time int64) float64 { return float64(time-h.Summaries[0].Measured.GetStart()) / 1e6 }
+	for index, revocation := range h.Revocations {
+		r.Revocations = append(r.Revocations, buildRevocation(revocation, result.Revocations[index]))
+		r.Revocations[index].ReportedSeconds = convertToSeconds(revocation.Reported)
+	}
+	slices.SortFunc(r.Revocations, func(a, b Revocation) int { return a.User - b.User })
+	for _, f := range h.Faults {
+		r.Faults = append(r.Faults, Fault{f.Kind, f.Target, f.Nodes, convertToSeconds(f.Interval.GetStart()), convertToSeconds(f.Interval.GetEnd())})
+	}
+	return r
+}
+
+func (r *Report) addTotals(summaries []*history.Summary) {
+	counters := map[string]float64{}
+	r.Traffic.Failures = map[string]uint64{}
+	for _, summary := range summaries {
+		for name, value := range summary.Counters {
+			counters[name] += value
+		}
+		for cause, count := range summary.Failures {
+			r.Traffic.Failures[cause] += count
+			r.Traffic.FailedRequestCount += count
+		}
+		r.Errors = append(r.Errors, summary.Errors...)
+		r.Population.SetupSeconds = max(r.Population.SetupSeconds, summary.SetupSeconds)
+	}
+	seconds := float64(max(summaries[0].Measured.GetEnd()-summaries[0].Measured.GetStart(), 1)) / 1e6
+	r.Population.UserCount, r.Population.DeviceCount = int(counters[CounterUsers]), int(counters[CounterDevices])
+	r.Population.OnlineDeviceCount, r.Population.MembershipCount = int(counters[CounterOnlineDevices]), int(counters[CounterMemberships])
+	r.Traffic.MessagesPerSecond = counters[CounterMessages] / seconds
+	r.Traffic.CommitsPerSecond = counters[CounterCommits] / seconds
+	r.Traffic.DeliveriesPerSecond = counters[CounterDeliveries] / seconds
+	r.Traffic.SupersededCount = int(counters[CounterSuperseded])
+	r.Server = Server{counters[CounterServerCores], int64(counters[CounterServerRSS]), int64(counters[CounterServerDisk])}
+	r.LoadGenerator = LoadGenerator{WorkerCount: len(summaries), CPUCores: counters[CounterWorkerCores], Sharing: sharingDescription}
+}
+
+func (r *Report) addLatencies(summaries []*history.Summary) {
+	var all []*history.Second
+	bySecond := map[int][]*history.Second{}
+	scheduleLag, generator := &history.Histogram{}, &r.LoadGenerator
+	for _, summary := range summaries {
+		all = append(all, summary.Seconds...)
+		for index, second := range summary.Seconds {
+			bySecond[index] = append(bySecond[index], second)
+		}
+		scheduleLag.Merge(summary.ScheduleLag)
+		generator.MachineCPUFraction = max(generator.MachineCPUFraction, summary.MachineCpuFraction)
+		if summary.ScheduleLag.ComputeQuantile(0.99) > maxScheduleLag || summary.MachineCpuFraction > maxMachineCPUFraction {
+			generator.IsSaturated = true
+		}
+	}
+	generator.ScheduleLagMs = computeQuantiles(scheduleLag)
+	r.Traffic.Latencies = mergeLatencies(all)
+	for index := range len(bySecond) {
+		r.Timeline = append(r.Timeline, mergeLatencies(bySecond[index]))
+	}
+}
+
+func mergeLatencies(seconds []*history.Second) Latencies {
+	var acknowledgements, deliveries history.Histogram
+	for _, second := range seconds {
+		acknowledgements.Merge(second.Acknowledgements)
+		deliveries.Merge(second.Deliveries)
+	}
+	return Latencies{computeQuantiles(&acknowledgements), computeQuantiles(&deliveries)}
+}
+
+func computeQuantiles(h *history.Histogram) Quantiles {
+	computeMs := func(fraction float64) float64 { return float64(h.ComputeQuantile(fraction).Microseconds()) / 1e3 }
+	return Quantiles{computeMs(0.5), computeMs(0.99), computeMs(1), h.CountSamples()}
+}
+
+func buildRevocation(revocation *history.Revocation, result check.RevocationResult) Revocation {
+	convertToMs := func(time int64) *float64 {
+		if time == 0 {
+			return nil
+		}
+		return new(float64(time-revocation.Reported) / 1e3)
+	}
+	r := Revocation{
+		Block: int(revocation.Block), User: int(revocation.User),
+		GroupCount: result.GroupCount, VerifiedGroupCount: result.VerifiedGroupCount, MaxAttemptCount: result.MaxAttemptCount,
+		AcknowledgedMs: convertToMs(revocation.Acknowledged), DoneMs: convertToMs(revocation.Done),
+	}
+	for _, p := range revocation.Progress {
+		r.Progress = append(r.Progress, Progress{float64(p.Time-revocation.Reported) / 1e3, int(p.FinishedCount), int(p.PendingCount)})
+	}
+	return r
+}

@@ -1,0 +1,120 @@
+// Package report turns a checked history into the JSON report that docs/workloads.md describes.
+package report
+
+import "korvel.example/korvel/internal/sim/check"
+
+// Names of the counters in a history's summaries.
+const (
+	CounterUsers         = "users"
+	CounterDevices       = "devices"
+	CounterOnlineDevices = "online_devices"
+	CounterMemberships   = "memberships"
+	CounterMessages      = "messages"
+	CounterCommits       = "commits"
+	CounterDeliveries    = "deliveries"
+	CounterSuperseded    = "superseded"
+	CounterWorkerCores   = "worker_cores"
+	CounterServerCores   = "server_cores"
+	CounterServerRSS     = "server_peak_rss_bytes"
+	CounterServerDisk    = "server_disk_bytes"
+)
+
+// Report is the result of one run.
+type Report struct {
+	Workload        string            `json:"workload"`
+	Seed            int64             `json:"seed"`
+	Violations      []check.Violation `json:"violations"`
+	ViolationCounts map[string]uint64 `json:"violation_counts"`
+	// Errors lists steps of the workload that could not be carried out.
+	Errors        []string          `json:"errors"`
+	Checked       map[string]uint64 `json:"checked"`
+	Population    Population        `json:"population"`
+	Traffic       Traffic           `json:"traffic"`
+	Server        Server            `json:"server"`
+	LoadGenerator LoadGenerator     `json:"load_generator"`
+	Revocations   []Revocation      `json:"revocations"`
+	Faults        []Fault           `json:"faults"`
+	// Timeline has one entry for each second of the measured phase.
+	Timeline []Latencies `json:"timeline"`
+}
+
+// Population describes the population at the start of the measured phase.
+type Population struct {
+	UserCount         int     `json:"users"`
+	DeviceCount       int     `json:"devices"`
+	OnlineDeviceCount int     `json:"online_devices"`
+	MembershipCount   int     `json:"memberships"`
+	SetupSeconds      float64 `json:"setup_seconds"`
+}
+
+// Revocation is the result for one stolen device. Times in milliseconds run from the report.
+type Revocation struct {
+	Block              int        `json:"block"`
+	User               int        `json:"user"`
+	ReportedSeconds    float64    `json:"reported_seconds"`
+	GroupCount         int        `json:"groups"`
+	VerifiedGroupCount int        `json:"verified_groups"`
+	AcknowledgedMs     *float64   `json:"acknowledged_ms"`
+	DoneMs             *float64   `json:"done_ms"`
+	MaxAttemptCount    int        `json:"max_attempts"`
+	Progress           []Progress `json:"progress"`
+}
+
+// Progress is one status that a client heard.
+type Progress struct {
+	Ms            float64 `json:"ms"`
+	FinishedCount int     `json:"finished"`
+	PendingCount  int     `json:"pending"`
+}
+
+// Quantiles summarises durations in milliseconds.
+type Quantiles struct {
+	P50         float64 `json:"p50"`
+	P99         float64 `json:"p99"`
+	Max         float64 `json:"max"`
+	SampleCount uint64  `json:"count"`
+}
+
+// Latencies run from an operation's scheduled time.
+type Latencies struct {
+	AckMs      Quantiles `json:"ack_ms"`
+	DeliveryMs Quantiles `json:"delivery_ms"`
+}
+
+// Traffic describes the background operations.
+type Traffic struct {
+	MessagesPerSecond   float64           `json:"messages_per_second"`
+	CommitsPerSecond    float64           `json:"commits_per_second"`
+	DeliveriesPerSecond float64           `json:"deliveries_per_second"`
+	FailedRequestCount  uint64            `json:"failed_requests"`
+	Failures            map[string]uint64 `json:"failures"`
+	SupersededCount     int               `json:"superseded_requests"`
+	Latencies
+}
+
+// Server describes the node processes. It is zero for an external cluster.
+type Server struct {
+	CPUCores     float64 `json:"cpu_cores"`
+	PeakRSSBytes int64   `json:"peak_rss_bytes"`
+	DiskBytes    int64   `json:"disk_bytes"`
+}
+
+// LoadGenerator describes the simulator itself.
+type LoadGenerator struct {
+	WorkerCount        int       `json:"workers"`
+	CPUCores           float64   `json:"cpu_cores"`
+	MachineCPUFraction float64   `json:"machine_cpu_fraction"`
+	ScheduleLagMs      Quantiles `json:"schedule_lag_ms"`
+	// IsSaturated means that the latencies measure the simulator or its machine, not only the service.
+	IsSaturated bool   `json:"saturated"`
+	Sharing     string `json:"sharing"`
+}
+
+// Fault is one injected fault. Its times run from the start of the measured phase.
+type Fault struct {
+	Kind         string   `json:"kind"`
+	Target       string   `json:"target"`
+	Nodes        []uint32 `json:"nodes"`
+	StartSeconds float64  `json:"start_seconds"`
+	EndSeconds   float64  `json:"end_seconds"`
+}

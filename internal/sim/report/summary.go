@@ -1,0 +1,58 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+)
+
+// WriteSummary writes the main figures and the violations of r as text.
+func (r *Report) WriteSummary(output io.Writer) {
+	p, t, g := r.Population, r.Traffic, r.LoadGenerator
+	fmt.Fprintf(output, "workload %q, seed %d: %d users, %d devices (%d online), %d memberships, set-up %.1f s\n",
+		r.Workload, r.Seed, p.UserCount, p.DeviceCount, p.OnlineDeviceCount, p.MembershipCount, p.SetupSeconds)
+	fmt.Fprintf(output, "traffic: %.0f messages/s, %.0f commits/s, %.0f deliveries/s, %d failed, %d superseded\n",
+		t.MessagesPerSecond, t.CommitsPerSecond, t.DeliveriesPerSecond, t.FailedRequestCount, t.SupersededCount)
+	fmt.Fprintf(output, "latency p50/p99/max: acknowledgement %.1f/%.1f/%.1f ms, delivery %.1f/%.1f/%.1f ms\n",
+		t.AckMs.P50, t.AckMs.P99, t.AckMs.Max, t.DeliveryMs.P50, t.DeliveryMs.P99, t.DeliveryMs.Max)
+	fmt.Fprintf(output, "server: %.2f cores, %d MB peak memory, %d MB on disk\n", r.Server.CPUCores, r.Server.PeakRSSBytes/1e6, r.Server.DiskBytes/1e6)
+	fmt.Fprintf(output, "load generator: %.2f cores, machine %.0f%% busy, start lag p99 %.1f ms, saturated: %t\n",
+		g.CPUCores, 100*g.MachineCPUFraction, g.ScheduleLagMs.P99, g.IsSaturated)
+	blocks := map[int][]Revocation{}
+	for _, revocation := range r.Revocations {
+		blocks[revocation.Block] = append(blocks[revocation.Block], revocation)
+	}
+	for _, block := range slices.Sorted(maps.Keys(blocks)) {
+		writeBlock(output, blocks[block])
+	}
+	for _, promise := range slices.Sorted(maps.Keys(r.Checked)) {
+		fmt.Fprintf(output, "%s: %d violations in %d observations\n", promise, r.ViolationCounts[promise], r.Checked[promise])
+	}
+	for _, violation := range r.Violations {
+		fmt.Fprintf(output, "violation of %s: %q\n", violation.Promise, violation.Detail)
+	}
+}
+
+func writeBlock(output io.Writer, revocations []Revocation) {
+	var acknowledged, done []float64
+	var groupCount, verifiedCount, maxAttemptCount int
+	for _, r := range revocations {
+		groupCount, verifiedCount, maxAttemptCount = groupCount+r.GroupCount, verifiedCount+r.VerifiedGroupCount, max(maxAttemptCount, r.MaxAttemptCount)
+		if r.AcknowledgedMs != nil {
+			acknowledged = append(acknowledged, *r.AcknowledgedMs)
+		}
+		if r.DoneMs != nil {
+			done = append(done, *r.DoneMs)
+		}
+	}
+	fmt.Fprintf(output, "block %d: %d of %d done, median/max: acknowledged %s, done %s; %d of %d groups verified, at most %d attempts\n",
+		revocations[0].Block, len(done), len(revocations), formatMedianAndMax(acknowledged), formatMedianAndMax(done), verifiedCount, groupCount, maxAttemptCount)
+}
+
+func formatMedianAndMax(milliseconds []float64) string {
+	if slices.Sort(milliseconds); len(milliseconds) == 0 {
+		return "never"
+	}
+	return fmt.Sprintf("%.0f/%.0f ms", milliseconds[len(milliseconds)/2], milliseconds[len(milliseconds)-1])
+}
