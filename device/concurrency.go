@@ -1,0 +1,184 @@
+package device
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const maxParallelCalls = 128
+
+// signal wakes every goroutine that waits for a change. The zero value allocates nothing.
+type signal struct {
+	mutex   sync.Mutex
+	channel chan struct{}
+}
+
+// getChannel returns a channel that the next broadcast closes. Call it before testing the condition.
+func (s *signal) getChannel() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.channel == nil {
+		s.channel = make(chan struct{})
+	}
+	return s.channel
+}
+
+func (s *signal) broadcast() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.channel != nil {
+		close(s.channel)
+		s.channel = nil
+	}
+}
+
+// newLatch returns a channel and an idempotent function that closes it.
+func newLatch() (chan struct{}, func()) {
+	channel := make(chan struct{})
+	return channel, sync.OnceFunc(func() { close(channel) })
+}
+
+// runParallel calls work for each index below count, and cancels the rest at the first error.
+func runParallel(ctx context.Context, count int, work func(ctx context.Context, index int) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxParallelCalls)
+	for index := range count {
+		calls.Go(func() error { return work(ctx, index) })
+	}
+	return calls.Wait()
+}
+
+// contextMutex is a mutex that may be held across network calls, because a waiter can cancel.
+type contextMutex struct {
+	mutex sync.Mutex
+	// released is nil while the mutex is free.
+	released chan struct{}
+}
+
+func (m *contextMutex) lock(ctx context.Context) error {
+	for {
+		released := m.tryLock()
+		if released == nil {
+			return nil
+		}
+		if err := waitForChannel(ctx, released); err != nil {
+			return err
+		}
+	}
+}
+
+// tryLock returns nil if it acquired m, and otherwise a channel that the holder's unlock closes.
+func (m *contextMutex) tryLock() <-chan struct{} {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	released := m.released
+	if released == nil {
+		m.released = make(chan struct{})
+	}
+	return released
+}
+
+func (m *contextMutex) unlock() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	close(m.released)
+	m.released = nil
+}
+
+// priority orders CPU work. A higher value goes first.
+type priority int
+
+const (
+	priorityNormal priority = iota
+	priorityRefresh
+	// priorityRetry is for a refresh that holds a reservation, which blocks other members' commits.
+	priorityRetry
+	priorityCount
+)
+
+type priorityKey struct{}
+
+func withPriority(ctx context.Context, level priority) context.Context {
+	return context.WithValue(ctx, priorityKey{}, level)
+}
+
+// cpuLimiter bounds concurrent public-key work to the cores, so that the first commits of a refresh
+// are on the wire while later ones are computed, and a retry does not queue behind them.
+type cpuLimiter struct {
+	mutex     sync.Mutex
+	freeSlots int
+	waiters   [priorityCount][]chan struct{}
+}
+
+// run calls work in a slot, at the priority of ctx. The caller must hold no state mutex, and work
+// must not wait for the network.
+func (l *cpuLimiter) run(ctx context.Context, work func() error) error {
+	level, _ := ctx.Value(priorityKey{}).(priority)
+	l.acquire(level)
+	defer l.release()
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return work()
+}
+
+func (l *cpuLimiter) acquire(level priority) {
+	l.mutex.Lock()
+	if l.freeSlots > 0 {
+		l.freeSlots--
+		l.mutex.Unlock()
+		return
+	}
+	granted := make(chan struct{})
+	l.waiters[level] = append(l.waiters[level], granted)
+	l.mutex.Unlock()
+	<-granted
+}
+
+func (l *cpuLimiter) release() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for level := priorityCount - 1; level >= 0; level-- {
+		if queue := l.waiters[level]; len(queue) > 0 {
+			close(queue[0])
+			l.waiters[level] = queue[1:]
+			return
+		}
+	}
+	l.freeSlots++
+}
+
+func waitForChannel[T any](ctx context.Context, channel <-chan T) error {
+	select {
+	case <-channel:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 {
+		return context.Cause(ctx)
+	}
+	return waitForChannel(ctx, time.After(duration))
+}
+
+// drawJitter returns a uniformly random duration in [0, limit].
+func drawJitter(limit time.Duration) time.Duration {
+	return rand.N(max(limit, 0) + 1)
+}
+
+// computeBackoff returns the delay after failureCount failures: none after the first, then a
+// jittered delay that doubles up to limit.
+func computeBackoff(failureCount int, limit time.Duration) time.Duration {
+	if failureCount <= 1 {
+		return 0
+	}
+	delay := min(5*time.Millisecond<<min(failureCount, 24), limit)
+	return delay/2 + drawJitter(delay/2)
+}

@@ -1,0 +1,177 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	// backgroundFetchBytes keeps the replies in flight small, since a refresh may start at any time.
+	backgroundFetchBytes = 32 << 10
+	foregroundFetchBytes = 1 << 20
+	// maxTransactionRecords bounds the time for which a transaction holds a CPU slot.
+	maxTransactionRecords = 32
+)
+
+// followLog is the background work that joins the group and applies its log.
+func (g *group) followLog(ctx context.Context) (err error) {
+	for fetchBytes := uint32(backgroundFetchBytes); err == nil; {
+		switch view := g.getView(); {
+		case len(g.getApplicableRecords()) > 0:
+			err = g.applyQueue(ctx)
+		case view.needsRecords():
+			err = g.device.runDeferred(ctx, func(ctx context.Context) error {
+				if !g.getView().needsRecords() || len(g.getApplicableRecords()) > 0 {
+					return nil
+				}
+				return g.fetchRecords(ctx, fetchBytes)
+			})
+			fetchBytes = min(2*fetchBytes, foregroundFetchBytes/4)
+		case view.needsJoin():
+			err = g.device.runDeferred(ctx, g.join)
+		case view.needsRemoval():
+			err = g.update((*transaction).applyIndexedRemoval)
+		default:
+			g.schedule()
+			return nil
+		}
+	}
+	return err
+}
+
+func (t *transaction) applyIndexedRemoval() error {
+	if view := t.group.getView(); view.needsRemoval() {
+		t.reportGap(view.membership.Sequence - 1)
+		t.status, t.sequence = statusRemoved, max(t.sequence, view.membership.Sequence)
+		t.addEvent(EventRemoved, &korvelv1.Record{Sequence: t.sequence}, nil)
+	}
+	return nil
+}
+
+// applyQueue applies some of the queued records that continue the log.
+func (g *group) applyQueue(ctx context.Context) error {
+	// The account was synced after the records up to checkedHead were written.
+	var checkedHead uint64
+	for {
+		err := g.compute(ctx, func(t *transaction) error {
+			records := g.getApplicableRecords()
+			for _, record := range records[:min(len(records), maxTransactionRecords)] {
+				if err := t.applyRecord(record, record.Sequence <= checkedHead); err != nil || t.status != statusActive {
+					return err
+				}
+			}
+			return nil
+		})
+		if errors.Is(err, errNotActive) {
+			return nil
+		} else if !errors.Is(err, errAccountBehind) {
+			return err
+		}
+		checkedHead = g.getView().head
+		if err := g.device.account.syncEpochs(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// fetchRecords queues the next records of the log, and reports those that are gone as a gap.
+func (g *group) fetchRecords(ctx context.Context, maxBytes uint32) error {
+	view := g.getView()
+	request := &korvelv1.FetchRequest{AfterSequence: view.sequence, MaxBytes: maxBytes}
+	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+	isRefused := errors.Is(err, ErrNotMember)
+	if err != nil && !isRefused {
+		return err
+	}
+	fetched := response.GetFetch()
+	records, lastMissing := fetched.GetRecords(), fetched.GetHeadSequence()
+	if len(records) > 0 {
+		if records[0].Sequence <= view.sequence {
+			return fmt.Errorf("%w: fetch after sequence %d returned sequence %d", errInvalidResponse, view.sequence, records[0].Sequence)
+		}
+		lastMissing = records[0].Sequence - 1
+	}
+	if isRefused || lastMissing > view.sequence {
+		err := g.updateActive(func(t *transaction) error {
+			if t.sequence != view.sequence {
+				return nil
+			}
+			t.reportGap(lastMissing)
+			if isRefused || len(records) == 0 && fetched.Epoch > t.epoch {
+				t.dropState(statusLost, 0)
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errNotActive) {
+			return err
+		}
+	}
+	g.enqueue(fetched.GetHeadSequence(), records, math.MaxInt)
+	if len(records) == 0 && !isRefused && lastMissing < view.head {
+		return fmt.Errorf("%w: head of group %s is %d, but sequence %d exists", errInvalidResponse, g.id, lastMissing, view.head)
+	}
+	return nil
+}
+
+// catchUp applies the log up to the head that is known now, or until the state is dropped.
+func (g *group) catchUp(ctx context.Context) (err error) {
+	target := g.getView().head
+	for view := g.getView(); err == nil && view.status == statusActive && view.sequence < target; view = g.getView() {
+		if len(g.getApplicableRecords()) > 0 {
+			err = g.applyQueue(ctx)
+		} else if g.getView().sequence == view.sequence {
+			err = g.fetchRecords(ctx, foregroundFetchBytes)
+		}
+	}
+	return err
+}
+
+// ensureCurrent makes the group active and applies the known log. It joins or resyncs if necessary.
+func (g *group) ensureCurrent(ctx context.Context) error {
+	for attemptCount := 0; ; attemptCount++ {
+		if err := g.join(ctx); err != nil {
+			return err
+		}
+		if err := g.catchUp(ctx); err != nil {
+			return err
+		}
+		if view := g.getView(); view.status == statusActive {
+			return nil
+		} else if view.status == statusLost && view.needsJoin() {
+			continue
+		} else if view.status != statusLost {
+			if err := g.device.account.sync(ctx); err != nil {
+				return err
+			}
+			if view = g.getView(); view.needsJoin() {
+				continue
+			} else if !view.isMember() {
+				return &missingLeafError{g.device.User(), g.id}
+			}
+		}
+		if err := sleep(ctx, computeBackoff(attemptCount, maxConflictDelay)); err != nil {
+			return err
+		}
+		if _, err := g.attemptResync(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// sync is ensureCurrent for the service's head.
+func (g *group) sync(ctx context.Context) error {
+	if err := g.join(ctx); err != nil {
+		return err
+	}
+	if g.getView().status == statusActive {
+		if err := g.fetchRecords(ctx, foregroundFetchBytes); err != nil {
+			return err
+		}
+	}
+	g.updateView(func(view *groupView) { view.isUnverified = false })
+	return g.ensureCurrent(ctx)
+}

@@ -1,0 +1,245 @@
+package device
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// GroupID identifies a group.
+type GroupID [korvelv1.GroupIDBytes]byte
+
+// NewGroupID returns a random GroupID.
+func NewGroupID() (id GroupID) {
+	rand.Read(id[:])
+	return id
+}
+
+// ParseGroupID decodes the result of GroupID.String.
+func ParseGroupID(text string) (GroupID, error) {
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != korvelv1.GroupIDBytes {
+		return GroupID{}, fmt.Errorf("%w: group ID %q is not %d hexadecimal digits", ErrInvalidArgument, text, 2*korvelv1.GroupIDBytes)
+	}
+	return GroupID(decoded), nil
+}
+
+// String returns id in hexadecimal.
+func (id GroupID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id GroupID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *GroupID) UnmarshalText(text []byte) (err error) {
+	*id, err = ParseGroupID(string(text))
+	return err
+}
+
+// maxPushedRecords bounds a group's queue of pushed records. The rest is fetched.
+const maxPushedRecords = 256
+
+// groupStatus values are stored.
+type groupStatus uint8
+
+const (
+	// statusNew: the device has never held the group's secrets.
+	statusNew groupStatus = iota
+	statusActive
+	// statusLost: the user has a leaf whose secrets the device cannot compute.
+	statusLost
+	statusRemoved
+)
+
+// progress is the device's position in a group's log.
+type progress struct {
+	status groupStatus
+	// sequence is the last record that was applied or reported as a gap.
+	sequence uint64
+	// epoch is the highest epoch that the device has seen.
+	epoch uint64
+	// revocationCount and credentialEpoch are those of the own leaf's credential.
+	revocationCount, credentialEpoch uint64
+	// repairTime is when a lost group resyncs, or an active group commits the service's proposals.
+	// updateTime is when the leaf is updated. Both are Unix milliseconds, and zero if not set.
+	repairTime, updateTime int64
+}
+
+// groupView is what is known about a group without loading its state.
+type groupView struct {
+	progress
+	// membership is the entry in the account's index, which may be behind or ahead of progress.
+	membership *korvelv1.Membership
+	// head is the highest sequence known to exist.
+	head uint64
+	// unusableJoin is the sequence of the latest join that the device could not follow.
+	unusableJoin uint64
+	// resyncSequence and acceptedCount describe this device's accepted commits, applied or not.
+	resyncSequence, acceptedCount uint64
+	// isUnverified is set from loading until the head is read, since the store may be a backup.
+	isUnverified bool
+}
+
+// isMember reports whether, as far as the device knows, the user has a leaf or may rejoin.
+func (v groupView) isMember() bool {
+	isIndexed := v.membership != nil && v.membership.State != korvelv1.Membership_REMOVED
+	switch v.status {
+	case statusActive:
+		return true
+	case statusRemoved:
+		return isIndexed && v.membership.Sequence >= v.sequence
+	default:
+		return isIndexed
+	}
+}
+
+// getLatestJoin returns the sequence of the user's latest known Welcome, creation or external commit.
+func (v groupView) getLatestJoin() uint64 {
+	return max(v.membership.GetJoinSequence(), v.resyncSequence)
+}
+
+func (v groupView) needsJoin() bool {
+	return v.status != statusActive && v.getLatestJoin() >= v.sequence && v.getLatestJoin() > v.unusableJoin
+}
+
+// needsRemoval reports a removal that the device cannot read in the log.
+func (v groupView) needsRemoval() bool {
+	return v.status == statusLost && !v.needsJoin() && v.membership.GetState() == korvelv1.Membership_REMOVED
+}
+
+func (v groupView) needsRecords() bool {
+	return v.status == statusActive && v.head > v.sequence
+}
+
+// isStale implements I2 for the newest leaf that any source has reported.
+func (v groupView) isStale(revocationCount uint64) bool {
+	hasLeaf := v.membership.GetState() == korvelv1.Membership_MEMBER && v.isMember() ||
+		v.status == statusActive && v.membership.GetSequence() <= v.sequence
+	return hasLeaf && max(v.revocationCount, v.acceptedCount, v.membership.GetRevocationCount()) < revocationCount
+}
+
+// getUpkeepTime returns when, in Unix milliseconds, the group needs a background commit.
+func (v groupView) getUpkeepTime() (dueTime int64, isNeeded bool) {
+	if v.status == statusActive {
+		dueTime = cmp.Or(v.repairTime, v.updateTime)
+		return dueTime, dueTime != 0
+	}
+	return v.repairTime, v.isMember() && !v.needsJoin()
+}
+
+// group is one outer group. While idle it has no goroutine and no timer.
+type group struct {
+	device *Device
+	id     GroupID
+
+	// commitMutex serialises this device's commits, except refreshes, which wait for nothing.
+	commitMutex, joinMutex              contextMutex
+	followTask, refreshTask, upkeepTask task
+
+	// stateMutex is held during computation, never during a network call. It precedes mutex.
+	stateMutex sync.Mutex
+	state      groupState
+
+	mutex sync.Mutex
+	view  groupView
+	// queue holds received records after view.sequence, sorted. Its array is never modified.
+	queue []*korvelv1.Record
+	// timerTime is the due time of the latest upkeep timer.
+	timerTime int64
+	// lossCount counts the recent losses of the state, for the backoff between resyncs.
+	lossCount uint8
+}
+
+func (g *group) getView() groupView {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.view
+}
+
+func (g *group) updateView(update func(*groupView)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	update(&g.view)
+}
+
+// enqueue raises the head and merges records into the queue, unless that holds limit records.
+// Duplicates and any order are allowed.
+func (g *group) enqueue(head uint64, records []*korvelv1.Record, limit int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, record := range records {
+		head = max(head, record.Sequence)
+	}
+	g.view.head = max(g.view.head, head)
+	if len(records) == 0 || len(g.queue) >= limit {
+		return
+	}
+	queue := slices.Concat(g.queue, records)
+	slices.SortFunc(queue, func(a, b *korvelv1.Record) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	g.queue = slices.CompactFunc(queue, func(a, b *korvelv1.Record) bool { return a.Sequence == b.Sequence })
+	g.trimQueue()
+}
+
+func (g *group) trimQueue() {
+	for len(g.queue) > 0 && g.queue[0].Sequence <= g.view.sequence {
+		g.queue = g.queue[1:]
+	}
+	if len(g.queue) == 0 || g.view.status != statusActive {
+		g.queue = nil
+	}
+}
+
+// getApplicableRecords returns the queued records that continue the log without a hole.
+func (g *group) getApplicableRecords() []*korvelv1.Record {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	count := 0
+	for count < len(g.queue) && g.queue[count].Sequence == g.view.sequence+1+uint64(count) {
+		count++
+	}
+	return g.queue[:count]
+}
+
+// schedule starts the background work that the view calls for. It does not block.
+func (g *group) schedule() {
+	d, view := g.device, g.getView()
+	if view.needsRecords() || view.needsJoin() || view.needsRemoval() {
+		d.scheduleTask(&g.followTask, g.followLog)
+	}
+	if d.config.DisableRefresh {
+		return
+	}
+	if view.isStale(d.refresher.enabledCount.Load()) {
+		d.scheduleTask(&g.refreshTask, g.refreshLeaf)
+	}
+	if dueTime, isNeeded := view.getUpkeepTime(); isNeeded {
+		g.scheduleUpkeep(dueTime)
+	}
+}
+
+func (g *group) scheduleUpkeep(dueTime int64) {
+	delay := time.Until(time.UnixMilli(dueTime))
+	if delay <= 0 {
+		g.device.scheduleTask(&g.upkeepTask, g.runUpkeep)
+	} else if delay <= maintenanceInterval {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		if g.timerTime != dueTime {
+			g.timerTime = dueTime
+			time.AfterFunc(delay+time.Millisecond, g.schedule)
+		}
+	}
+}
+
+// call sends request for this group.
+func (g *group) call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
+	request.GroupId = g.id[:]
+	return g.device.call(ctx, request)
+}

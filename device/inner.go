@@ -1,0 +1,340 @@
+package device
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// missedEpochsTimeout is how long, after an inner resync, records of unknown derivation epochs wait
+// for a sibling to send those epochs. Afterwards their groups resync and report a gap.
+const missedEpochsTimeout = 5 * time.Second
+
+func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
+	d := c.device
+	switch record.Kind {
+	case korvelv1.AccountRecord_INNER_COMMIT:
+		return c.applyInnerCommit(record)
+	case korvelv1.AccountRecord_REVOCATION:
+		if c.stored.InnerIsLost || c.hasInnerLeaf(record.Body) {
+			c.stored.RevokedKeys = append(c.stored.RevokedKeys, record.Body)
+		}
+	case korvelv1.AccountRecord_KEY_PACKAGE_UPLOAD:
+		// A Welcome for a KeyPackage that cannot be derived leads to a resync.
+		if err := d.keyring.ProcessKeyPackageUpload(record.Body); err != nil {
+			d.config.Logger.Warn("KeyPackage upload is unusable", "sequence", record.Sequence, "error", err)
+		}
+	case korvelv1.AccountRecord_INNER_MESSAGE:
+		// A transfer that was sealed in an earlier inner epoch fails here, and is sent again.
+		if transfer, err := c.inner.OpenTransfer(record.Body); err == nil {
+			d.keyring.ApplyTransfer(transfer)
+			c.stored.OwesEpochs, c.epochsDeadline = false, time.Time{}
+		}
+	}
+	return nil
+}
+
+func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
+	id := c.device.ID()
+	if c.pending != nil && c.pending.Commit != nil && bytes.Equal(c.pending.Commit.Marshal(), record.Body) {
+		previousCount := c.credential.RevocationCount
+		err := c.adoptTransition(c.pending, record)
+		if c.credential.RevocationCount > previousCount {
+			c.ownRemovalCount = c.credential.RevocationCount
+		}
+		return err
+	}
+	message, err := mls.ParseMessage(record.Body)
+	if err != nil {
+		return err
+	}
+	if message.Public == nil || message.Public.Epoch < c.inner.Group().Epoch() {
+		// A linked device starts reading before the commit that added it.
+		return nil
+	}
+	isResync := message.Public.Sender.Type == mls.SenderNewMemberCommit
+	if isResync && bytes.Equal(record.DeviceKey, id[:]) {
+		// Resyncing at once would displace the other copy in turn, without end.
+		c.stored.InnerIsLost, c.stored.IsDisplaced = true, true
+	}
+	if c.stored.InnerIsLost {
+		return nil
+	}
+	transition, err := c.inner.ProcessCommit(message)
+	switch {
+	case errors.Is(err, mls.ErrRemoved):
+		c.device.stop(ErrRevoked)
+		return ErrRevoked
+	case errors.Is(err, virtualclient.ErrUnauthorizedCommit):
+		// A resync would join the forged group, so the device refuses to pass this record.
+		return err
+	case err != nil:
+		c.device.config.Logger.Warn("inner commit is unusable", "sequence", record.Sequence, "error", err)
+		c.stored.InnerIsLost = true
+		return nil
+	}
+	c.stored.OwesEpochs = c.stored.OwesEpochs || isResync
+	return c.adoptTransition(transition, record)
+}
+
+// adoptTransition enters the inner epoch that record started.
+func (a *account) adoptTransition(transition *virtualclient.Transition, record *korvelv1.AccountRecord) (err error) {
+	d, epoch, issued := a.device, transition.Epoch, a.credential
+	if epoch != nil && len(record.Credential) > 0 {
+		if issued, err = d.config.Shared.verifyCredential(record.Credential, epoch.SigningPublicKey()); err != nil {
+			return err
+		} else if issued.User != d.User() || !bytes.Equal(issued.EpochID, epoch.ID()) {
+			return fmt.Errorf("%w: credential is for user %q and epoch_id %x", errInvalidResponse, issued.User, issued.EpochID)
+		}
+	}
+	if d.writer != nil {
+		encoded, err := transition.Inner.Marshal()
+		if err != nil {
+			return err
+		}
+		a.stored.InnerGroup = encoded
+	}
+	a.inner, a.pending = transition.Inner, nil
+	a.stored.PendingTransition, a.stored.InnerIsLost, a.stored.IsDisplaced = nil, false, false
+	a.trimRevokedKeys()
+	if epoch != nil {
+		d.keyring.AddEpoch(epoch)
+	}
+	if issued == a.credential {
+		return nil
+	}
+	a.credential, a.stored.Credential = issued, record.Credential
+	return d.keyring.SetCredential(epoch.ID(), record.Credential)
+}
+
+// trimRevokedKeys forgets the revoked devices that have no inner leaf.
+func (a *account) trimRevokedKeys() {
+	a.stored.RevokedKeys = slices.DeleteFunc(a.stored.RevokedKeys, func(key []byte) bool { return !a.hasInnerLeaf(key) })
+}
+
+func (a *account) hasInnerLeaf(key ed25519.PublicKey) bool {
+	// The inner tree is wholly in memory, so reading it cannot fail.
+	devices, _ := a.inner.Devices()
+	return slices.ContainsFunc(devices, func(device ed25519.PublicKey) bool { return device.Equal(key) })
+}
+
+// hasCurrentCredential reports that no revoked device knows the newest derivation epoch (I1, I2).
+func (a *account) hasCurrentCredential() bool {
+	return !a.credential.IsStale(a.stored.RevocationCount) && len(a.stored.RevokedKeys) == 0
+}
+
+func (a *account) needsInnerWork() bool {
+	isNeeded := !a.hasCurrentCredential() || !a.stored.IsDisplaced && (a.stored.InnerIsLost || a.stored.OwesEpochs)
+	return isNeeded && !a.device.config.DisableRefresh
+}
+
+// readLocked returns the result of read under the account's mutex.
+func readLocked[T any](a *account, read func() T) T {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return read()
+}
+
+// maintainInnerGroup is the background work that removes revoked devices, resyncs, and sends a
+// resynced sibling the derivation epochs that it missed.
+func (a *account) maintainInnerGroup(ctx context.Context) error {
+	if err := a.operationMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer a.operationMutex.unlock()
+	if !readLocked(a, a.needsInnerWork) {
+		return nil
+	} else if err := a.ensureCredential(ctx); err != nil {
+		return err
+	}
+	message, err := a.sealOwedEpochs()
+	if message == nil {
+		return err
+	}
+	request := &korvelv1.InnerMessageRequest{Message: message}
+	if _, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_InnerMessage{InnerMessage: request}}); err != nil {
+		return err
+	}
+	return a.sync(ctx)
+}
+
+func (a *account) sealOwedEpochs() ([]byte, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.stored.OwesEpochs || !a.hasCurrentCredential() {
+		return nil, nil
+	}
+	return a.inner.SealTransfer(a.device.keyring.BeginTransfer())
+}
+
+// ensureCredential makes the device a current member of an inner group with no revoked leaf. The
+// caller holds operationMutex.
+func (a *account) ensureCredential(ctx context.Context) (err error) {
+	for attemptCount := 0; err == nil; attemptCount++ {
+		a.mutex.Lock()
+		isLost, isCurrent := a.stored.InnerIsLost, a.hasCurrentCredential()
+		a.mutex.Unlock()
+		if !isLost && isCurrent {
+			return nil
+		} else if err = sleep(ctx, computeBackoff(attemptCount-1, maxConflictDelay)); err != nil {
+			return err
+		} else if isLost {
+			err = a.resyncInnerGroup(ctx)
+		} else {
+			_, err = a.attemptInnerCommit(ctx, virtualclient.InnerChange{})
+		}
+	}
+	return err
+}
+
+// prepareInnerCommit builds the commit of change, which also removes every revoked device (I1). It
+// returns nil if the device must resync first.
+func (a *account) prepareInnerCommit(change virtualclient.InnerChange) (request *korvelv1.InnerCommitRequest, err error) {
+	err = a.update(func() error {
+		if a.stored.InnerIsLost {
+			return nil
+		}
+		for _, key := range a.stored.RevokedKeys {
+			change.Remove = append(change.Remove, key)
+		}
+		slices.SortFunc(change.Remove, func(a, b ed25519.PublicKey) int { return bytes.Compare(a, b) })
+		change.Remove = slices.CompactFunc(change.Remove, func(a, b ed25519.PublicKey) bool { return a.Equal(b) })
+		change.Remove = slices.DeleteFunc(change.Remove, func(key ed25519.PublicKey) bool { return !a.hasInnerLeaf(key) })
+		transition, err := a.inner.Commit(change)
+		if err != nil {
+			return err
+		}
+		request = buildInnerCommitRequest(transition)
+		return a.setPending(transition)
+	})
+	return request, err
+}
+
+func (a *account) setPending(transition *virtualclient.Transition) (err error) {
+	a.pending = new(*transition)
+	a.pending.Welcome = nil
+	if a.device.writer != nil {
+		a.stored.PendingTransition, err = a.pending.Marshal()
+	}
+	return err
+}
+
+func buildCredentialRequest(epoch *virtualclient.Epoch) *korvelv1.CredentialRequest {
+	return &korvelv1.CredentialRequest{EpochId: epoch.ID(), SigningKey: epoch.SigningPublicKey()}
+}
+
+func buildInnerCommitRequest(transition *virtualclient.Transition) *korvelv1.InnerCommitRequest {
+	request := &korvelv1.InnerCommitRequest{
+		Commit: transition.Commit.Marshal(), GroupInfo: transition.GroupInfo.Marshal(), Credential: buildCredentialRequest(transition.Epoch),
+	}
+	if transition.Welcome != nil {
+		request.Welcome = (&mls.Message{Welcome: transition.Welcome}).Marshal()
+	}
+	return request
+}
+
+// attemptInnerCommit submits change once. The caller holds operationMutex.
+func (a *account) attemptInnerCommit(ctx context.Context, change virtualclient.InnerChange) (isAccepted bool, err error) {
+	request, err := a.prepareInnerCommit(change)
+	if request == nil || err != nil {
+		return false, err
+	}
+	return a.submitInnerCommit(ctx, request)
+}
+
+// submitInnerCommit sends the pending commit and applies the account's log past the outcome.
+func (a *account) submitInnerCommit(ctx context.Context, request *korvelv1.InnerCommitRequest) (isAccepted bool, err error) {
+	// An inner commit uses fresh randomness, so it must be durable before it is sent.
+	if err := a.device.writer.flush(ctx); err != nil {
+		return false, err
+	}
+	response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_InnerCommit{InnerCommit: request}})
+	if hasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_STALE_CREDENTIAL) {
+		return false, a.sync(ctx)
+	} else if err != nil {
+		return false, err
+	}
+	if update := response.GetAccount(); update != nil {
+		if _, err := a.applyUpdate(update, response.Generations); err != nil {
+			return true, err
+		}
+	}
+	if readLocked(a, func() bool { return a.pending != nil }) {
+		return true, a.sync(ctx)
+	}
+	return true, nil
+}
+
+// resyncInnerGroup makes one attempt to replace the device's inner leaf by external commit.
+func (a *account) resyncInnerGroup(ctx context.Context) error {
+	response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetInnerGroup{GetInnerGroup: &korvelv1.GetInnerGroupRequest{}}})
+	if err != nil {
+		return err
+	}
+	info, err := mls.ParseGroupInfo(response.GetGroupInfo().GetGroupInfo())
+	if err != nil {
+		return err
+	}
+	// The revocations may have been in an expired part of the log.
+	devices, err := a.device.ListDevices(ctx)
+	if err != nil {
+		return err
+	}
+	transition, err := virtualclient.ResyncInnerGroup(info, nil, a.device.key)
+	if err != nil {
+		return err
+	}
+	err = a.update(func() error {
+		if known := a.inner.Group().Context(); !bytes.Equal(known.GroupID, info.Context.GroupID) || info.Context.Epoch < known.Epoch {
+			return fmt.Errorf("%w: GroupInfo at epoch %d does not continue inner epoch %d", errInvalidResponse, info.Context.Epoch, known.Epoch)
+		}
+		for _, device := range devices {
+			if device.State == korvelv1.Device_REVOKED && device.RevocationCount > a.credential.RevocationCount {
+				a.stored.RevokedKeys = append(a.stored.RevokedKeys, device.Key)
+			} else if device.State == korvelv1.Device_ACTIVE && !bytes.Equal(device.Key, a.device.getPublicKey()) {
+				a.epochsDeadline = time.Now().Add(missedEpochsTimeout)
+			}
+		}
+		a.stored.OwesEpochs = false
+		return a.setPending(transition)
+	})
+	if err == nil {
+		_, err = a.submitInnerCommit(ctx, buildInnerCommitRequest(transition))
+	}
+	return err
+}
+
+// syncEpochs obtains every derivation epoch and KeyPackage that the device can still get.
+func (a *account) syncEpochs(ctx context.Context) error {
+	if err := a.sync(ctx); err != nil {
+		return err
+	}
+	if readLocked(a, func() bool { return a.stored.InnerIsLost }) && !a.device.config.DisableRefresh {
+		if err := a.operationMutex.lock(ctx); err != nil {
+			return err
+		}
+		err := a.ensureCredential(ctx)
+		a.operationMutex.unlock()
+		if err != nil {
+			return err
+		}
+	}
+	for {
+		changed := a.changed.getChannel()
+		select {
+		case <-changed:
+		case <-time.After(time.Until(readLocked(a, func() time.Time { return a.epochsDeadline }))):
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}

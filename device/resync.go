@@ -1,0 +1,130 @@
+package device
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// attemptResync submits one external commit that replaces the user's leaf, or adds it after an
+// eviction. It needs only a pruned tree, and does not adopt the result: the device reaches the new
+// epoch by replaying the log or by joining, and both validate the whole tree first.
+func (g *group) attemptResync(ctx context.Context) (result attemptResult, err error) {
+	d := g.device
+	err = d.account.useGeneration(ctx, virtualclient.OperationLeafNode, func(generation generation) error {
+		view := g.getView()
+		request := &korvelv1.GetGroupInfoRequest{Pruned: true, Reserve: view.isStale(generation.revocationCount)}
+		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})
+		if err != nil {
+			return err
+		}
+		var prepared *submission
+		err = d.config.Shared.limiter.run(ctx, func() (err error) {
+			prepared, err = g.prepareResync(response.GetGroupInfo(), view.epoch, generation)
+			return err
+		})
+		if err == nil {
+			result, err = g.submit(ctx, prepared)
+		}
+		return err
+	})
+	if err != nil {
+		return result, err
+	}
+	return result, sleep(ctx, time.Duration(result.conflict.GetRetryAfterMs())*time.Millisecond)
+}
+
+func (g *group) prepareResync(response *korvelv1.GetGroupInfoResponse, seenEpoch uint64, generation generation) (*submission, error) {
+	d := g.device
+	info, err := mls.ParseGroupInfo(response.GetGroupInfo())
+	if err != nil {
+		return nil, err
+	} else if err := g.checkContext(&info.Context); err != nil {
+		return nil, err
+	} else if info.Context.Epoch < seenEpoch {
+		return nil, fmt.Errorf("%w: GroupInfo has epoch %d, but epoch %d exists", errInvalidResponse, info.Context.Epoch, seenEpoch)
+	}
+	parseTree := mls.ParseTree
+	if response.Pruned {
+		parseTree = mls.ParsePrunedTree
+	}
+	tree, err := parseTree(d.mlsConfig, &info.Context, response.Tree)
+	if err != nil {
+		return nil, err
+	}
+	public, err := mls.NewPublicGroup(d.mlsConfig, info, tree)
+	if err != nil {
+		return nil, err
+	}
+	committed, err := d.keyring.Resync(generation.Generation, public, findLeafInPrunedTree(tree, d.User()))
+	if err != nil {
+		return nil, err
+	}
+	return newCommitSubmission(committed, math.MaxUint64, generation), nil
+}
+
+// findLeafInPrunedTree returns the leaf of user, or mls.NoLeaf. It skips pruned subtrees.
+func findLeafInPrunedTree(tree *mls.Tree, user string) mls.LeafIndex {
+	for index := range mls.LeafIndex(tree.LeafCount()) {
+		if leaf, _ := tree.Leaf(index); leaf != nil && readCredential(leaf.Credential).User == user {
+			return index
+		}
+	}
+	return mls.NoLeaf
+}
+
+// ResyncGroup replaces the user's leaf by external commit. The device does this by itself when it
+// cannot follow the group.
+func (d *Device) ResyncGroup(ctx context.Context, id GroupID) error {
+	g := d.getOrAddGroup(id)
+	defer g.schedule()
+	for attemptCount := 1; ; attemptCount++ {
+		result, err := g.attemptResync(ctx)
+		if err != nil {
+			return err
+		} else if result.accepted.Sequence != 0 {
+			return g.ensureCurrent(ctx)
+		} else if err := sleep(ctx, computeBackoff(attemptCount, maxConflictDelay)); err != nil {
+			return err
+		}
+	}
+}
+
+// RepairGroupInfo publishes a new GroupInfo if the current one has a wrong external_pub, which only
+// a member can detect and which would break the next resync. It reports whether it published.
+func (d *Device) RepairGroupInfo(ctx context.Context, id GroupID) (isRepaired bool, err error) {
+	g := d.getOrAddGroup(id)
+	request := &korvelv1.GetGroupInfoRequest{Pruned: true}
+	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})
+	if err != nil {
+		return false, err
+	}
+	published, err := mls.ParseGroupInfo(response.GetGroupInfo().GetGroupInfo())
+	if err != nil {
+		return false, err
+	}
+	if err := d.SyncGroup(ctx, id); err != nil {
+		return false, err
+	}
+	var correct *mls.GroupInfo
+	err = g.compute(ctx, func(t *transaction) (err error) {
+		correct, err = t.mls.SignGroupInfo(mls.GroupInfoOptions{})
+		return err
+	})
+	if err != nil || correct.Context.Epoch != published.Context.Epoch {
+		return false, err
+	}
+	correctKey, _ := correct.ExternalPublicKey()
+	if publishedKey, _ := published.ExternalPublicKey(); bytes.Equal(publishedKey, correctKey) {
+		return false, nil
+	}
+	publish := &korvelv1.PublishGroupInfoRequest{GroupInfo: correct.Marshal()}
+	_, err = g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_PublishGroupInfo{PublishGroupInfo: publish}})
+	return err == nil, err
+}
