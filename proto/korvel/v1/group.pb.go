@@ -731,7 +731,8 @@ type SendRequest struct {
 	GenerationId []byte                 `protobuf:"bytes,2,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	// True when an earlier transmission of message may have been applied.
 	IsRetry bool `protobuf:"varint,3,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
-	// The sender's log cursor before the first transmission.
+	// The log cursor of the state that encrypted message. The service searches the records after
+	// it for an earlier copy of message and for a duplicate generation_id.
 	AfterSequence uint64 `protobuf:"varint,4,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1412,6 +1413,51 @@ func (*LeaveRequest) Descriptor() ([]byte, []int) {
 	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
 }
 
+// CancelRejoinRequest removes an evicted user, who has no leaf for a commit to remove.
+type CancelRejoinRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelRejoinRequest) Reset() {
+	*x = CancelRejoinRequest{}
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelRejoinRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelRejoinRequest) ProtoMessage() {}
+
+func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelRejoinRequest.ProtoReflect.Descriptor instead.
+func (*CancelRejoinRequest) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *CancelRejoinRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
 var File_proto_korvel_v1_group_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_group_proto_rawDesc = "" +
@@ -1520,7 +1566,9 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x17PublishGroupInfoRequest\x12\x1d\n" +
 	"\n" +
 	"group_info\x18\x01 \x01(\fR\tgroupInfo\"\x0e\n" +
-	"\fLeaveRequestB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
+	"\fLeaveRequest\")\n" +
+	"\x13CancelRejoinRequest\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04userB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
 
 var (
 	file_proto_korvel_v1_group_proto_rawDescOnce sync.Once
@@ -1535,7 +1583,7 @@ func file_proto_korvel_v1_group_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_group_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(Record_Kind)(0),                // 0: korvel.v1.Record.Kind
 	(GetJoinResponse_Kind)(0),       // 1: korvel.v1.GetJoinResponse.Kind
@@ -1560,6 +1608,7 @@ var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(*GetGroupInfoResponse)(nil),    // 20: korvel.v1.GetGroupInfoResponse
 	(*PublishGroupInfoRequest)(nil), // 21: korvel.v1.PublishGroupInfoRequest
 	(*LeaveRequest)(nil),            // 22: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),     // 23: korvel.v1.CancelRejoinRequest
 }
 var file_proto_korvel_v1_group_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Record.kind:type_name -> korvel.v1.Record.Kind
@@ -1588,7 +1637,7 @@ func file_proto_korvel_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_group_proto_rawDesc), len(file_proto_korvel_v1_group_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,3 +17,6 @@ const (
 	// MaxKeyPackagesPerUpload bounds one UploadKeyPackagesRequest.
 	MaxKeyPackagesPerUpload = 1024
 )
+
+// MessageEpochWindow is the number of epochs by which an application message may lag its group.
+const MessageEpochWindow = 3

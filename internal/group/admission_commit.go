@@ -1,0 +1,284 @@
+package group
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// Handshake is a parsed commit or Update proposal whose signature has not been checked.
+type Handshake struct {
+	User  string
+	Epoch uint64
+	// AttemptHash identifies a commit request and its sender. It is nil for a proposal.
+	AttemptHash []byte
+	message     *mls.Message
+	encoded     []byte
+	request     *korvelv1.CommitRequest
+	// newLeaf is nil for a commit without a path.
+	newLeaf *mls.LeafNode
+}
+
+func parseHandshake(id ID, user, field string, encoded []byte, maxBytes int) (*Handshake, error) {
+	if err := checkSize(field, encoded, maxBytes); err != nil {
+		return nil, err
+	}
+	message, err := mls.ParseMessage(encoded)
+	switch {
+	case err != nil:
+		return nil, convertValidationError(field, err)
+	case message.Public == nil:
+		return nil, newInvalidError("%s is not a PublicMessage", field)
+	case !bytes.Equal(message.Public.GroupID, id[:]):
+		return nil, newInvalidError("%s is for group %.32x, expected %x", field, message.Public.GroupID, id)
+	}
+	return &Handshake{User: user, Epoch: message.Public.Epoch, message: message, encoded: encoded}, nil
+}
+
+// ParseCommit checks the shape of a commit request.
+func ParseCommit(id ID, user string, request *korvelv1.CommitRequest) (*Handshake, error) {
+	handshake, err := parseHandshake(id, user, "commit", request.Commit, maxCommitBytes)
+	if err = cmp.Or(err, checkSize("welcome", request.Welcome, maxWelcomeBytes),
+		checkSize("compact_group_info", request.CompactGroupInfo, maxGroupInfoBytes)); err != nil {
+		return nil, err
+	}
+	commit := handshake.message.Public.Commit
+	if commit == nil {
+		return nil, newInvalidError("commit has content type %d", handshake.message.Public.ContentType)
+	}
+	if len(commit.Proposals) > 2*korvelv1.MaxGroupMembers {
+		return nil, korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "commit has %d proposals, the limit is %d", len(commit.Proposals), 2*korvelv1.MaxGroupMembers)
+	}
+	for _, entry := range commit.Proposals {
+		if p := entry.Proposal; p != nil && p.Type != mls.ProposalAdd && p.Type != mls.ProposalRemove && p.Type != mls.ProposalExternalInit {
+			return nil, newInvalidError("commit has a proposal of type %d, expected Add, Remove or ExternalInit", p.Type)
+		}
+	}
+	if commit.Path != nil {
+		handshake.newLeaf = commit.Path.Leaf
+	}
+	handshake.request, handshake.AttemptHash = request, hashAttempt(user, request.Commit, request.Welcome, request.GroupInfo, request.CompactGroupInfo)
+	return handshake, nil
+}
+
+// ParseUpdate checks the shape of an Update proposal.
+func ParseUpdate(id ID, user string, encoded []byte) (*Handshake, error) {
+	handshake, err := parseHandshake(id, user, "proposal", encoded, maxProposalBytes)
+	if err != nil {
+		return nil, err
+	}
+	proposal := handshake.message.Public.Proposal
+	if proposal == nil || proposal.Type != mls.ProposalUpdate {
+		return nil, newInvalidError("proposal is not an Update")
+	}
+	handshake.newLeaf = proposal.Leaf
+	return handshake, nil
+}
+
+// IsCommit reports whether h is a commit rather than a proposal.
+func (h *Handshake) IsCommit() bool { return h.request != nil }
+
+// IsExternal reports whether h is an external commit.
+func (h *Handshake) IsExternal() bool {
+	return h.message.Public.Sender.Type == mls.SenderNewMemberCommit
+}
+
+// FindRefresher reports whether the sender's new leaf has a certified revocation count above
+// currentCount. It needs no epoch, so it also works for a commit that has lost its epoch.
+func (a *Admitter) FindRefresher(h *Handshake, currentCount uint64) (Refresher, bool) {
+	if h.newLeaf == nil || parseCredential(h.newLeaf.Credential).RevocationCount <= currentCount {
+		return Refresher{}, false
+	}
+	verified, err := a.issuerKeys.VerifyLeaf(h.newLeaf.Credential.Identity, h.newLeaf.SignatureKey)
+	if err != nil || verified.User != h.User {
+		return Refresher{}, false
+	}
+	return Refresher{User: h.User, RevocationCount: verified.RevocationCount}, true
+}
+
+// HeldProposal is a validated Update that waits outside the log for a commit to cover it.
+type HeldProposal struct {
+	Record    *korvelv1.Record
+	message   *mls.Message
+	reference string
+}
+
+// AdmitUpdate validates an Update proposal that refreshes its sender's leaf.
+func AdmitUpdate(epoch *Epoch, h *Handshake) (*HeldProposal, error) {
+	verified, err := epoch.Public.VerifyProposal(h.message)
+	if err != nil {
+		return nil, convertValidationError("proposal", err)
+	}
+	leaf, _ := epoch.Public.Tree().Leaf(mls.LeafIndex(verified.Sender.Index)) // VerifyProposal has found the leaf.
+	if err := checkSigner("the proposer", leaf, h.User); err != nil {
+		return nil, err
+	}
+	if !parseCredential(h.newLeaf.Credential).Refreshes(parseCredential(leaf.Credential)) {
+		return nil, newInvalidError("proposal does not raise the revocation count of its leaf")
+	}
+	record := &korvelv1.Record{Kind: korvelv1.Record_PROPOSAL, Epoch: h.Epoch, User: h.User, Body: h.encoded}
+	return &HeldProposal{Record: record, message: h.message, reference: string(verified.Reference)}, nil
+}
+
+// AdmitCommit validates a commit of epoch. It may refer to the proposals of removals and to held
+// proposals, which are keyed by reference. It returns ErrConflict if it refers to another one,
+// since a previous leader may have held it. The caller completes the result with SettleRemovals.
+func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.Removal, held map[string]*HeldProposal) (*Admission, error) {
+	record := &korvelv1.Record{Kind: korvelv1.Record_COMMIT, Epoch: h.Epoch, User: h.User, Body: h.encoded}
+	var proposals []*mls.Message
+	for _, entry := range h.message.Public.Commit.Proposals {
+		if proposal := held[string(entry.Reference)]; proposal != nil {
+			proposals, record.Proposals = append(proposals, proposal.message), append(record.Proposals, proposal.Record.Body)
+		}
+	}
+	for _, removal := range removals {
+		if message, err := mls.ParseMessage(removal.Proposal); err == nil {
+			proposals = append(proposals, message)
+		}
+	}
+	public, summary, err := epoch.Public.ProcessCommit(h.message, proposals)
+	switch {
+	case errors.Is(err, mls.ErrMissingProposal):
+		return nil, ErrConflict
+	case err != nil:
+		return nil, convertValidationError("commit", err)
+	case public.Tree().MemberCount() > korvelv1.MaxGroupMembers:
+		return nil, korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the group would have %d members, the limit is %d", public.Tree().MemberCount(), korvelv1.MaxGroupMembers)
+	}
+	if err := checkSigner("the committer", summary.CommitterLeaf, h.User); err != nil {
+		return nil, err
+	}
+	groupInfo, err := admitCommitGroupInfo(public, summary.Committer, h)
+	if err != nil {
+		return nil, err
+	}
+	admission, err := newAdmission(epoch, public, record, h.AttemptHash, groupInfo)
+	if err != nil {
+		return nil, err
+	}
+	admission.addChanges(summary)
+	return admission, admission.addWelcome(h.request.Welcome)
+}
+
+func admitCommitGroupInfo(public *mls.PublicGroup, committer mls.LeafIndex, h *Handshake) ([]byte, error) {
+	encoded := h.request.GroupInfo
+	if len(encoded) == 0 {
+		info, err := public.ExpandGroupInfo(h.request.CompactGroupInfo, committer)
+		if err != nil {
+			return nil, convertValidationError("compact_group_info", err)
+		}
+		encoded = info.Marshal()
+	}
+	return encoded, AdmitGroupInfo(public, h.User, encoded)
+}
+
+// addChanges derives at most one change for each user from the leaves that the commit touches.
+func (a *Admission) addChanges(summary *mls.CommitSummary) {
+	command, addedUsers := a.Command, map[string]bool{}
+	for _, change := range summary.Added {
+		joiner := parseCredential(change.New.Credential)
+		if addedUsers[joiner.User] = true; change.KeyPackage != nil {
+			a.addJoin(joiner, korvelv1.GetJoinResponse_WELCOME, change.KeyPackage.Ref())
+		} else {
+			a.addJoin(joiner, korvelv1.GetJoinResponse_EXTERNAL_COMMIT, nil)
+		}
+	}
+	for _, change := range summary.Updated {
+		next := parseCredential(change.New.Credential)
+		isRefresh := next.Refreshes(parseCredential(change.Old.Credential))
+		command.EndsMessageWindow = command.EndsMessageWindow || isRefresh
+		if summary.External {
+			a.addJoin(next, korvelv1.GetJoinResponse_EXTERNAL_COMMIT, nil)
+		} else if isRefresh {
+			a.addChange(next.User, korvelv1.Membership_MEMBER, next.RevocationCount)
+		}
+	}
+	proposedByService := map[mls.LeafIndex]bool{}
+	for _, entry := range summary.Proposals {
+		if entry.Sender.Type == mls.SenderExternal {
+			proposedByService[entry.Proposal.Removed] = true
+		}
+	}
+	a.removedByService = map[string]bool{}
+	for _, change := range summary.Removed {
+		command.EndsMessageWindow = true
+		if removed := parseCredential(change.Old.Credential); !addedUsers[removed.User] {
+			a.addChange(removed.User, korvelv1.Membership_REMOVED, removed.RevocationCount)
+			a.removedByService[removed.User] = proposedByService[change.Index]
+		}
+	}
+}
+
+func (a *Admission) addChange(user string, state korvelv1.Membership_State, revocationCount uint64) {
+	a.Command.Changes = append(a.Command.Changes, &grouppb.MemberChange{User: user, State: state, RevocationCount: revocationCount})
+}
+
+// addWelcome requires a Welcome whose recipients are exactly the added KeyPackages.
+func (a *Admission) addWelcome(encoded []byte) error {
+	recipients := map[string]bool{}
+	if len(encoded) > 0 {
+		message, err := mls.ParseMessage(encoded)
+		if err != nil || message.Welcome == nil || message.Welcome.Suite != a.Next.Public.Context().Suite {
+			return convertValidationError("welcome", cmp.Or(err, errors.New("not a Welcome of the group's cipher suite")))
+		}
+		for _, secrets := range message.Welcome.Secrets {
+			recipients[string(secrets.NewMember)] = true
+		}
+	}
+	for _, join := range a.Joins {
+		if join.KeyPackageRef != nil && !recipients[string(join.KeyPackageRef)] {
+			return newInvalidError("welcome has no secrets for added user %q", join.Attempt.User)
+		}
+		delete(recipients, string(join.KeyPackageRef))
+	}
+	if len(recipients) > 0 {
+		return newInvalidError("welcome has %d recipients that the commit does not add", len(recipients))
+	}
+	a.Command.Welcome = encoded
+	return nil
+}
+
+// FindChange returns the commit's effect on user, or nil if it has none.
+func (a *Admission) FindChange(user string) *grouppb.MemberChange {
+	if index := slices.IndexFunc(a.Command.Changes, func(change *grouppb.MemberChange) bool { return change.User == user }); index >= 0 {
+		return a.Command.Changes[index]
+	}
+	return nil
+}
+
+// SettleRemovals decides what becomes of each pending removal: the commit carries it out, makes it
+// unnecessary, or leaves it to be proposed again in the next epoch.
+func (a *Admitter) SettleRemovals(admission *Admission, removals []*grouppb.Removal) error {
+	tree := admission.Next.Public.Tree()
+	for _, removal := range removals {
+		change := admission.FindChange(removal.User)
+		_, leaf, err := tree.FindLeaf([]byte(removal.User))
+		if err != nil {
+			return err
+		}
+		if leaf == nil {
+			if admission.removedByService[removal.User] && mayRejoin(removal) {
+				change.State = korvelv1.Membership_EVICTED
+			}
+			continue
+		}
+		switch count := parseCredential(leaf.Credential).RevocationCount; {
+		case mayRejoin(removal) && count >= removal.EvictBelowCount:
+		case mayRejoin(removal) || tree.MemberCount() > 1:
+			if err := a.signRemoval(admission.Next.Public, removal); err != nil {
+				return err
+			}
+			admission.Command.Removals = append(admission.Command.Removals, removal)
+		case change != nil: // No other member is left to commit the removal.
+			change.State = korvelv1.Membership_REMOVED
+		default:
+			admission.addChange(removal.User, korvelv1.Membership_REMOVED, count)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package group
+
+import (
+	"korvel.example/korvel/internal/group/grouppb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// maxSpans is the number of a user's latest memberships whose records stay readable.
+const maxSpans = 8
+
+// applyCommit is the compare-and-set on the epoch that orders a group's commits (P4).
+func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
+	group, record, hash := t.loadGroup(id), commit.Record, commit.Next.AttemptHash
+	isCreation, nextEpoch := record.Kind == korvelv1.Record_CREATION, record.Epoch+1
+	isOpen := group != nil && group.Epoch == record.Epoch
+	if isCreation {
+		isOpen, nextEpoch = group == nil, 0
+	}
+	if !isOpen || t.isBarred(id, group, hash) || !isCreation && !t.isEntitled(group, record.User) {
+		t.reportClosedAttempt(id, record.Epoch, hash, ListJoiningUsers(commit.Changes))
+		return t.answerFromHistory(id, nextEpoch, hash)
+	}
+	if isCreation {
+		group = &groupState{Group: grouppb.Group{FirstSequence: 1, HasBars: true}, id: id}
+		t.cacheGroup(group)
+	}
+	t.result.Sequence = t.appendHandshake(group, record)
+	t.startEpoch(group, nextEpoch, commit)
+	reports := reportBatch{}
+	for _, change := range commit.Changes {
+		report := buildReport(id, change.User, t.changeMember(group, change))
+		if change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED {
+			report.ClosedAttempt = buildAttempt(id, change.User, record.Epoch, hash)
+		}
+		reports.add(t.machine.layout, report)
+	}
+	t.queueReports(reports)
+	t.replaceRemovals(group, commit.Removals)
+	t.saveGroup(group)
+	return nil
+}
+
+func (t *transaction) isEntitled(group *groupState, user string) bool {
+	return t.isMember(group, []byte(user)) || t.GetMember(group.id, user).GetState() == korvelv1.Membership_EVICTED
+}
+
+// answerFromHistory answers an attempt that cannot be applied now: it either started epoch
+// earlier or never will.
+func (t *transaction) answerFromHistory(id ID, epoch uint64, attemptHash []byte) error {
+	if t.result.Sequence = t.FindAttempt(id, epoch, attemptHash); t.result.Sequence == 0 {
+		return ErrConflict
+	}
+	return nil
+}
+
+func (t *transaction) startEpoch(group *groupState, epoch uint64, commit *grouppb.Commit) {
+	group.Epoch, commit.Next.Sequence = epoch, group.head
+	if commit.EndsMessageWindow {
+		group.FirstMessageEpoch = epoch
+	}
+	t.saveRow(epochTable.buildNumberKey(group.id, epoch), commit.Next)
+	t.store.Set(treeTable.buildNumberKey(group.id, epoch), commit.Tree)
+	if len(commit.Welcome) > 0 {
+		t.store.Set(welcomeTable.buildNumberKey(group.id, epoch), commit.Welcome)
+	}
+	if group.HasBars {
+		t.deleteRows(barTable, group.id)
+		group.HasBars = false
+	}
+}
+
+// changeMember applies change as of the group's head and returns the new row.
+func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChange) *grouppb.Member {
+	member := t.GetMember(group.id, change.User)
+	if member == nil {
+		member = &grouppb.Member{}
+	}
+	wasMember, isMember := member.State == korvelv1.Membership_MEMBER, change.State == korvelv1.Membership_MEMBER
+	switch {
+	case isMember && !wasMember:
+		kept := member.Spans[max(0, len(member.Spans)+1-maxSpans):]
+		member.Spans = append(kept, &grouppb.Span{FirstSequence: group.head, FirstEpoch: group.Epoch})
+	case wasMember && !isMember:
+		span := member.Spans[len(member.Spans)-1]
+		span.LastSequence, span.LastEpoch = group.head, max(span.FirstEpoch+1, group.Epoch)-1
+		group.LastRemovalSequence = group.head
+		delete(group.senders, change.User)
+		t.result.RemovedUsers = append(t.result.RemovedUsers, change.User)
+	}
+	member.State, member.RevocationCount, member.Sequence = change.State, change.RevocationCount, group.head
+	if change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED {
+		member.JoinSequence, member.JoinEpoch = group.head, group.Epoch
+		member.JoinKind, member.KeyPackageRef = change.JoinKind, change.KeyPackageRef
+	}
+	t.saveRow(memberTable.buildNameKey(group.id, change.User), member)
+	return member
+}
+
+func (t *transaction) applyReplaceGroupInfo(id ID, command *grouppb.ReplaceGroupInfo) error {
+	group, row := t.loadGroup(id), t.getEpochRow(id, command.Epoch)
+	if group == nil || row == nil || group.Epoch != command.Epoch {
+		return ErrConflict
+	}
+	row.GroupInfo = command.GroupInfo
+	t.saveRow(epochTable.buildNumberKey(id, command.Epoch), row)
+	return nil
+}
+
+// ListJoiningUsers returns the users whose leaves enter the group.
+func ListJoiningUsers(changes []*grouppb.MemberChange) (users []string) {
+	for _, change := range changes {
+		if change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED {
+			users = append(users, change.User)
+		}
+	}
+	return users
+}

@@ -1,0 +1,74 @@
+package groupservice
+
+import (
+	"context"
+
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// serviceAdministrator names a group shard in its read-only calls to accounts.
+const serviceAdministrator = "group"
+
+// newAccountUnavailableError hides the identity of err: whatever the outcome of the account's
+// call, the device's request has not been applied and this replica may still be the leader.
+func newAccountUnavailableError(destination shard.ID, err error) error {
+	return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "shard %s is unavailable: %v", destination, err)
+}
+
+// prepareJoins has every joining user's account record the attempt (I5). A refusal takes
+// precedence over an unavailable shard.
+func (c *call) prepareJoins(joins []*servicepb.PrepareJoin) (err error) {
+	batches := map[shard.ID][]*servicepb.PrepareJoin{}
+	for _, join := range joins {
+		destination := servicepb.LocateAccount(c.router.Layout(), join.Attempt.User)
+		batches[destination] = append(batches[destination], join)
+	}
+	outcomes := make(chan error, len(batches))
+	for destination, batch := range batches {
+		servicepb.PrepareJoins.CallAsync(c.ctx, c.router, destination, &servicepb.PrepareJoinRequest{Joins: batch},
+			func(response *servicepb.PrepareJoinResponse, err error) {
+				if err != nil {
+					err = newAccountUnavailableError(destination, err)
+				} else if response.Error != nil {
+					err = response.Error
+				}
+				outcomes <- err
+			})
+	}
+	for range batches {
+		if outcome := <-outcomes; err == nil || isRefusal(outcome) {
+			err = outcome
+		}
+	}
+	return err
+}
+
+func (c *call) listDevices(users []string) (map[string][]*korvelv1.Device, error) {
+	devices := map[string][]*korvelv1.Device{}
+	for _, user := range users {
+		destination := servicepb.LocateAccount(c.router.Layout(), user)
+		response, err := servicepb.ServeDevice.Call(c.ctx, c.router, destination, &servicepb.DeviceRequest{
+			Caller:  &servicepb.Caller{User: user, Administrator: serviceAdministrator},
+			Request: &korvelv1.Request{Body: &korvelv1.Request_ListDevices{ListDevices: &korvelv1.ListDevicesRequest{}}},
+		})
+		if refusal := response.GetError(); refusal != nil {
+			err = refusal
+		}
+		if err != nil {
+			return nil, newAccountUnavailableError(destination, err)
+		}
+		devices[user] = response.GetDevices().GetDevices()
+	}
+	return devices, nil
+}
+
+func (s *service) resolveJoins(ctx context.Context, request *servicepb.ResolveJoinRequest) (*servicepb.MembershipReports, error) {
+	result, err := s.proposeCommand(ctx, &grouppb.Command{Body: &grouppb.Command_Resolve{Resolve: &grouppb.Resolve{Attempts: request.Attempts}}})
+	if err != nil {
+		return nil, err
+	}
+	return &servicepb.MembershipReports{Reports: result.Reports}, nil
+}

@@ -1,0 +1,144 @@
+package groupservice
+
+import (
+	"context"
+	"maps"
+	"runtime"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/internal/group"
+)
+
+const (
+	// maxWaitTime keeps a waiting request well within the router's timeout.
+	maxWaitTime     = 2 * time.Second
+	cleanupInterval = 30 * time.Second
+)
+
+// workerLimit bounds the goroutines that do one class of CPU-bound work. Without it, a burst of
+// commits fills the run queue and delays the goroutines that replicate messages.
+type workerLimit chan struct{}
+
+func newWorkerLimit() workerLimit { return make(workerLimit, max(1, runtime.GOMAXPROCS(0)-1)) }
+
+func (l workerLimit) acquire() { l <- struct{}{} }
+
+func (l workerLimit) release() { <-l }
+
+// coordinator serializes the handshakes of one group on its leader.
+type coordinator struct {
+	sync.Mutex
+	schedule group.Schedule
+	// epoch is the one that schedule refers to.
+	epoch uint64
+	// changed, if not nil, is closed once schedule.Version differs from version.
+	changed chan struct{}
+	version uint64
+	// referenceCount is guarded by the mutex of the coordinatorSet.
+	referenceCount int
+}
+
+// Unlock also wakes the waiting requests if the schedule has changed.
+func (c *coordinator) Unlock() {
+	c.wakeWaiters()
+	c.Mutex.Unlock()
+}
+
+func (c *coordinator) wakeWaiters() {
+	if c.changed != nil && c.version != c.schedule.Version {
+		close(c.changed)
+		c.changed = nil
+	}
+}
+
+// observeEpoch resets a schedule whose epoch ended under another leader.
+func (c *coordinator) observeEpoch(epoch uint64) {
+	if c.epoch != epoch {
+		c.epoch = epoch
+		c.schedule.EndEpoch(nil)
+	}
+}
+
+// awaitTurn queues a refresh and waits for its turn, with the lock released meanwhile. After
+// maxWaitTime it returns the turn that brings the device back at the lowest cost.
+func (c *coordinator) awaitTurn(ctx context.Context, arrival group.Arrival, memberCount int) group.Turn {
+	start := time.Now()
+	if !c.schedule.Enter(arrival, memberCount, start) {
+		return group.Turn{}
+	}
+	defer func() { c.schedule.Exit(arrival.User, time.Now()) }()
+	for now := start; now.Sub(start) < maxWaitTime && ctx.Err() == nil; now = time.Now() {
+		turn := c.schedule.Poll(arrival.User, now)
+		if turn.PollAt.IsZero() {
+			return turn
+		}
+		c.waitForChange(ctx, min(turn.PollAt.Sub(now), maxWaitTime-now.Sub(start)))
+	}
+	return group.Turn{SubmitProposal: !arrival.IsExternal}
+}
+
+func (c *coordinator) waitForChange(ctx context.Context, timeout time.Duration) {
+	if c.wakeWaiters(); c.changed == nil {
+		c.changed, c.version = make(chan struct{}), c.schedule.Version
+	}
+	changed := c.changed
+	c.Unlock()
+	defer c.Lock()
+	select {
+	case <-changed:
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+}
+
+// coordinatorSet holds a coordinator for each group that has requests or reservations.
+type coordinatorSet struct {
+	mutex   sync.Mutex
+	entries map[group.ID]*coordinator
+}
+
+// lockGroup returns the locked coordinator of a group and the function that unlocks it.
+func (s *coordinatorSet) lockGroup(id group.ID) (_ *coordinator, unlock func()) {
+	s.mutex.Lock()
+	if s.entries == nil {
+		s.entries = map[group.ID]*coordinator{}
+	}
+	c := s.entries[id]
+	if c == nil {
+		c = &coordinator{}
+		s.entries[id] = c
+	}
+	c.referenceCount++
+	s.mutex.Unlock()
+	c.Lock()
+	return c, func() {
+		c.Unlock()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if c.referenceCount--; isUnused(id, c) {
+			delete(s.entries, id)
+		}
+	}
+}
+
+func isUnused(_ group.ID, c *coordinator) bool {
+	return c.referenceCount == 0 && c.schedule.IsIdle(time.Now())
+}
+
+func (s *coordinatorSet) runCleanup(ctx context.Context) {
+	for sleepUnlessCancelled(ctx, cleanupInterval) {
+		s.mutex.Lock()
+		maps.DeleteFunc(s.entries, isUnused)
+		s.mutex.Unlock()
+	}
+}
+
+func sleepUnlessCancelled(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

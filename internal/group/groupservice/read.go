@@ -1,0 +1,154 @@
+package groupservice
+
+import (
+	"context"
+	"slices"
+
+	"korvel.example/korvel/internal/group"
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// headsPerRead bounds the time for which a HeadsRequest delays Apply.
+const headsPerRead = 32
+
+// serveRead confirms leadership first, so that a deposed leader never reports an old head.
+func (c *call) serveRead(request *korvelv1.Request) (*korvelv1.Response, error) {
+	if err := c.replica.ReadBarrier(c.ctx); err != nil {
+		return nil, err
+	}
+	switch body := request.Body.(type) {
+	case *korvelv1.Request_Fetch:
+		response, err := c.fetchRecords(body.Fetch)
+		return &korvelv1.Response{Body: &korvelv1.Response_Fetch{Fetch: response}}, err
+	case *korvelv1.Request_GetJoin:
+		response, err := c.getJoin(body.GetJoin)
+		return &korvelv1.Response{Body: &korvelv1.Response_Join{Join: response}}, err
+	case *korvelv1.Request_GetTree:
+		response, err := c.getTree(body.GetTree)
+		return &korvelv1.Response{Body: &korvelv1.Response_Tree{Tree: response}}, err
+	case *korvelv1.Request_GetGroupInfo:
+		response, err := c.getGroupInfo(body.GetGroupInfo)
+		return &korvelv1.Response{Body: &korvelv1.Response_GroupInfo{GroupInfo: response}}, err
+	}
+	return nil, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "%T is not a group request", request.Body)
+}
+
+func (c *call) fetchRecords(request *korvelv1.FetchRequest) (response *korvelv1.FetchResponse, err error) {
+	err = c.readSnapshot(func(view *group.View) (err error) {
+		response, err = view.Fetch(c.id, c.caller.User, request)
+		return err
+	})
+	return response, err
+}
+
+func (c *call) getJoin(request *korvelv1.GetJoinRequest) (*korvelv1.GetJoinResponse, error) {
+	c.ordinaryWorkers.acquire()
+	defer c.ordinaryWorkers.release()
+	var response *korvelv1.GetJoinResponse
+	err := c.readSnapshot(func(view *group.View) (err error) {
+		response, err = view.GetJoin(c.id, c.caller.User)
+		return err
+	})
+	if err == nil && !request.OmitTree {
+		response.Tree, err = c.marshalTree(response.TreeEpoch)
+	}
+	return response, err
+}
+
+func (c *call) getTree(request *korvelv1.GetTreeRequest) (*korvelv1.GetTreeResponse, error) {
+	c.ordinaryWorkers.acquire()
+	defer c.ordinaryWorkers.release()
+	response := &korvelv1.GetTreeResponse{}
+	err := c.readState(func(view *group.View) error {
+		if err := view.CheckEpochAccess(c.id, c.caller.User, request.Epoch); err != nil {
+			return err
+		}
+		row, err := view.GetEpochRow(c.id, request.Epoch)
+		response.GroupInfo = row.GetGroupInfo()
+		return err
+	})
+	if err == nil {
+		response.Tree, err = c.marshalTree(request.Epoch)
+	}
+	return response, err
+}
+
+func (c *call) marshalTree(number uint64) ([]byte, error) {
+	epoch, err := c.loadEpoch(number)
+	if err != nil {
+		return nil, err
+	}
+	return epoch.Public.Tree().Marshal()
+}
+
+func (c *call) getGroupInfo(request *korvelv1.GetGroupInfoRequest) (*korvelv1.GetGroupInfoResponse, error) {
+	response, workers := &korvelv1.GetGroupInfoResponse{Pruned: request.Pruned}, c.ordinaryWorkers
+	if request.Reserve {
+		turn, err := c.reserveForResync()
+		if err != nil {
+			return nil, err
+		}
+		if response.ReservedMs = roundUpMilliseconds(turn.ReservedFor); response.ReservedMs > 0 {
+			workers = c.refreshWorkers
+		}
+	}
+	workers.acquire()
+	defer workers.release()
+	number, err := c.readCurrentGroupInfo(response)
+	if err != nil {
+		return nil, err
+	}
+	if !request.Pruned {
+		response.Tree, err = c.marshalTree(number)
+		return response, err
+	}
+	epoch, err := c.loadEpoch(number)
+	if err == nil {
+		response.Tree, err = epoch.MarshalPrunedTree(c.caller.User, response.GroupInfo)
+	}
+	return response, err
+}
+
+func (c *call) readCurrentGroupInfo(response *korvelv1.GetGroupInfoResponse) (epoch uint64, err error) {
+	err = c.readState(func(view *group.View) error {
+		if _, err := view.GetEntitledMember(c.id, c.caller.User); err != nil {
+			return err
+		}
+		epoch, response.HeadSequence = view.GetPosition(c.id)
+		row, err := view.GetEpochRow(c.id, epoch)
+		response.GroupInfo = row.GetGroupInfo()
+		return err
+	})
+	return epoch, err
+}
+
+func (c *call) reserveForResync() (group.Turn, error) {
+	coordinator, unlock := c.coordinators.lockGroup(c.id)
+	defer unlock()
+	member, epoch, err := c.loadMembership(c.caller.User)
+	if err != nil || member.RevocationCount >= c.caller.RevocationCount {
+		return group.Turn{}, err
+	}
+	coordinator.observeEpoch(epoch.Public.Epoch())
+	refresher := group.Refresher{User: c.caller.User, RevocationCount: c.caller.RevocationCount}
+	return coordinator.awaitTurn(c.ctx, group.Arrival{Refresher: refresher, IsExternal: true}, epoch.Public.Tree().MemberCount()), nil
+}
+
+func (s *service) getHeads(ctx context.Context, request *servicepb.HeadsRequest) (*servicepb.HeadsResponse, error) {
+	if err := s.replica.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	response := &servicepb.HeadsResponse{Groups: make([]*servicepb.GroupHead, 0, len(request.Topics))}
+	for topics := range slices.Chunk(request.Topics, headsPerRead) {
+		if err := s.readState(func(view *group.View) error {
+			for _, topic := range topics {
+				response.Groups = append(response.Groups, view.GetHead(topic))
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}

@@ -1,0 +1,120 @@
+package groupservice
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"korvel.example/korvel/internal/group"
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const maxConcurrentEvictions = 64
+
+func (c *call) leaveGroup() error {
+	_, unlock := c.coordinators.lockGroup(c.id)
+	defer unlock()
+	member, removal, err := c.readRemoval(c.caller.User)
+	switch {
+	case err != nil || member.GetState() == korvelv1.Membership_REMOVED:
+		return err
+	case member == nil:
+		return group.NewNotMemberError(c.id, c.caller.User)
+	case member.State == korvelv1.Membership_EVICTED:
+		return c.proposeCancelRejoin(c.caller.User)
+	case slices.ContainsFunc(removal.LeavingDevices, func(key []byte) bool { return bytes.Equal(key, c.caller.DeviceKey) }):
+		return nil
+	}
+	kept := removal.LeavingDevices[max(0, len(removal.LeavingDevices)+1-korvelv1.MaxDevices):]
+	removal.LeavingDevices = append(kept, c.caller.DeviceKey)
+	return c.proposeRemoval(removal)
+}
+
+func (s *service) evictUser(ctx context.Context, request *servicepb.EvictRequest) (*servicepb.Empty, error) {
+	var evictions errgroup.Group
+	evictions.SetLimit(maxConcurrentEvictions)
+	for _, groupID := range request.GroupIds {
+		evictions.Go(func() error {
+			id, err := group.ParseID(groupID)
+			if err != nil {
+				return err
+			}
+			return (&call{service: s, ctx: ctx, id: id}).evictLeaf(request)
+		})
+	}
+	return &servicepb.Empty{}, evictions.Wait()
+}
+
+func (c *call) evictLeaf(request *servicepb.EvictRequest) error {
+	_, unlock := c.coordinators.lockGroup(c.id)
+	defer unlock()
+	member, removal, err := c.readRemoval(request.User)
+	switch {
+	case err != nil:
+		return err
+	case member.GetState() == korvelv1.Membership_EVICTED && !request.MayRejoin:
+		return c.proposeCancelRejoin(request.User)
+	case member.GetState() != korvelv1.Membership_MEMBER || removal.IsDeactivated:
+		return nil
+	case request.MayRejoin && max(member.RevocationCount, removal.EvictBelowCount) >= request.RevocationCount:
+		return nil
+	}
+	removal.EvictBelowCount, removal.IsDeactivated = request.RevocationCount, !request.MayRejoin
+	return c.proposeRemoval(removal)
+}
+
+// readRemoval is linearizable, since its callers may answer without a write. It returns a new
+// removal if none is pending.
+func (c *call) readRemoval(user string) (member *grouppb.Member, removal *grouppb.Removal, err error) {
+	if err := c.replica.ReadBarrier(c.ctx); err != nil {
+		return nil, nil, err
+	}
+	err = c.readState(func(view *group.View) error {
+		if member, removal = view.GetMember(c.id, user), view.GetRemoval(c.id, user); removal == nil {
+			removal = &grouppb.Removal{User: user}
+		}
+		return nil
+	})
+	return member, removal, err
+}
+
+func (c *call) proposeRemoval(removal *grouppb.Removal) error {
+	var command *grouppb.RequestRemoval
+	c.ordinaryWorkers.acquire()
+	_, epoch, err := c.loadMembership(removal.User)
+	if err == nil {
+		command, err = c.admitter.BuildRemoval(epoch, removal)
+	}
+	c.ordinaryWorkers.release()
+	if err == nil {
+		_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: &grouppb.Command_RequestRemoval{RequestRemoval: command}})
+	}
+	return err
+}
+
+func (c *call) cancelRejoin(request *korvelv1.CancelRejoinRequest) error {
+	if len(request.User) > korvelv1.MaxNameBytes {
+		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "user has %d bytes, the limit is %d", len(request.User), korvelv1.MaxNameBytes)
+	}
+	_, unlock := c.coordinators.lockGroup(c.id)
+	defer unlock()
+	if err := c.readState(func(view *group.View) error {
+		if view.GetMember(c.id, c.caller.User).GetState() != korvelv1.Membership_MEMBER {
+			return group.NewNotMemberError(c.id, c.caller.User)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	return c.proposeCancelRejoin(request.User)
+}
+
+func (c *call) proposeCancelRejoin(user string) error {
+	body := &grouppb.Command_CancelRejoin{CancelRejoin: &korvelv1.CancelRejoinRequest{User: user}}
+	_, err := c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
+	return err
+}

@@ -1,0 +1,33 @@
+package groupservice
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"korvel.example/korvel/internal/group"
+	"korvel.example/korvel/internal/group/grouppb"
+)
+
+// runRetention advances the shard's clock by the time that this leader measures, and deletes
+// expired records in steps that are short enough not to delay other commands.
+func (s *service) runRetention(ctx context.Context) {
+	interval := min(max(s.config.Retention/100, time.Second), time.Minute)
+	// A record is dated up to one interval before its append.
+	retentionSeconds := uint32(min(math.Ceil(s.config.Retention.Seconds()+interval.Seconds()), math.MaxUint32))
+	var clock uint32
+	if err := s.readState(func(view *group.View) error { clock = view.GetClock(); return nil }); err != nil {
+		s.config.Logger.Error("retention stopped", "shard", s.replica.ShardID(), "error", err)
+		return
+	}
+	for sleepUnlessCancelled(ctx, interval) {
+		expire := &grouppb.Expire{Clock: clock + uint32(interval/time.Second), RetentionSeconds: retentionSeconds}
+		for hasMore := true; hasMore; {
+			result, err := s.proposeCommand(ctx, &grouppb.Command{Body: &grouppb.Command_Expire{Expire: expire}})
+			if err != nil {
+				break
+			}
+			clock, hasMore = expire.Clock, result.HasMore
+		}
+	}
+}

@@ -1,0 +1,213 @@
+// Package groupservice runs package group on the replicas of a shard: it serves requests on the
+// leader, calls the account shards, delivers the outbox and drives retention.
+package groupservice
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/internal/group"
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// The values of the Config fields that are zero.
+const (
+	DefaultRetention  = 30 * 24 * time.Hour
+	DefaultCacheBytes = 512 << 20
+)
+
+// Config is shared by the group shards of one node.
+type Config struct {
+	IssuerKeys group.CredentialVerifier
+	// SenderKey signs the service's Remove proposals. It must be the same on every node.
+	SenderKey ed25519.PrivateKey
+	// Publish receives new records on the leader, in log order. It must not block.
+	Publish func(shard.ID, []*servicepb.GroupEvent)
+	// Retention is the minimum time for which a record is kept.
+	Retention time.Duration
+	// CacheBytes bounds the node's caches: half for log heads and half for ratchet trees.
+	CacheBytes int
+	Logger     *slog.Logger
+}
+
+// node is the state that the group shards of one node share.
+type node struct {
+	config   Config
+	admitter *group.Admitter
+	epochs   *epochCache
+	// Refreshes have their own workers, so that they never queue behind other work.
+	refreshWorkers, ordinaryWorkers, scanWorkers workerLimit
+}
+
+type service struct {
+	*node
+	*group.Machine
+	replica      shard.Replica
+	router       shard.Router
+	coordinators coordinatorSet
+	outbox       outbox
+}
+
+// NewFactory returns the factory of one node's group shards.
+func NewFactory(config Config) shard.ServiceFactory {
+	config.Retention = cmp.Or(config.Retention, DefaultRetention)
+	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	shared := &node{
+		config: config, admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
+		epochs:         &epochCache{entries: group.NewCache[*group.Epoch](config.CacheBytes / 2)},
+		refreshWorkers: newWorkerLimit(), ordinaryWorkers: newWorkerLimit(), scanWorkers: newWorkerLimit(),
+	}
+	return func(replica shard.Replica, router shard.Router) shard.Service {
+		layout := router.Layout()
+		machine := group.NewMachine(layout, config.CacheBytes/2/layout.GroupShardCount)
+		return &service{node: shared, Machine: machine, replica: replica, router: router}
+	}
+}
+
+// HandleRequest implements shard.Service.
+func (s *service) HandleRequest(request shard.Request) {
+	switch request.Method {
+	case servicepb.MethodDeviceRequest:
+		servicepb.ServeDevice.Serve(request, func(input *servicepb.DeviceRequest, reply replyFunc) {
+			s.serveDevice(request.Context, input, reply)
+		})
+	case servicepb.MethodGetHeads:
+		servicepb.GetHeads.ServeInGoroutine(request, s.getHeads)
+	case servicepb.MethodResolveJoin:
+		servicepb.ResolveJoins.ServeInGoroutine(request, s.resolveJoins)
+	case servicepb.MethodEvict:
+		servicepb.Evict.ServeInGoroutine(request, s.evictUser)
+	default:
+		request.Reply(nil, fmt.Errorf("group shards have no method %d", request.Method))
+	}
+}
+
+// ObserveApplied implements shard.Service.
+func (s *service) ObserveApplied(results []any) {
+	if s.replica.LeaderContext() == nil {
+		return
+	}
+	events := make([]*servicepb.GroupEvent, 0, len(results))
+	for _, untyped := range results {
+		result := untyped.(*group.Result)
+		if event := result.BuildEvent(); event != nil {
+			events = append(events, event)
+		}
+		if result.Effects != nil {
+			s.wakeOutbox(result.OutboxShards)
+		}
+	}
+	if len(events) > 0 && s.config.Publish != nil {
+		s.config.Publish(s.replica.ShardID(), events)
+	}
+}
+
+// RunLeader implements shard.Service.
+func (s *service) RunLeader(ctx context.Context) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.runRetention(ctx) })
+	tasks.Go(func() { s.coordinators.runCleanup(ctx) })
+	s.runOutbox(ctx)
+	tasks.Wait()
+}
+
+type replyFunc = func(*korvelv1.Response, error)
+
+// call is one request about one group. ctx is the leader context of the term that received it.
+type call struct {
+	*service
+	ctx    context.Context
+	id     group.ID
+	caller *servicepb.Caller
+}
+
+func (s *service) serveDevice(ctx context.Context, input *servicepb.DeviceRequest, reply replyFunc) {
+	id, err := group.ParseID(input.GetRequest().GetGroupId())
+	if err == nil && input.GetCaller().GetUser() == "" {
+		err = korvelv1.Errorf(korvelv1.Error_UNAUTHENTICATED, "request has no user")
+	}
+	if err != nil {
+		reply(servicepb.NewErrorResponse(err), nil)
+		return
+	}
+	if send := input.Request.GetSend(); send != nil {
+		s.sendMessage(ctx, id, input.Caller.User, send, reply)
+		return
+	}
+	c := &call{service: s, ctx: ctx, id: id, caller: input.Caller}
+	go func() {
+		response, err := c.dispatchRequest(input.Request)
+		reply(s.confirmRefusal(ctx, response, err))
+	}()
+}
+
+func (c *call) dispatchRequest(request *korvelv1.Request) (*korvelv1.Response, error) {
+	switch body := request.Body.(type) {
+	case *korvelv1.Request_Commit:
+		return wrapCommitResponse(c.submitCommit(body.Commit))
+	case *korvelv1.Request_CreateGroup:
+		return wrapCommitResponse(c.createGroup(body.CreateGroup))
+	case *korvelv1.Request_ProposeUpdate:
+		return wrapCommitResponse(c.submitUpdate(body.ProposeUpdate))
+	case *korvelv1.Request_PublishGroupInfo:
+		return &korvelv1.Response{}, c.publishGroupInfo(body.PublishGroupInfo)
+	case *korvelv1.Request_Leave:
+		return &korvelv1.Response{}, c.leaveGroup()
+	case *korvelv1.Request_CancelRejoin:
+		return &korvelv1.Response{}, c.cancelRejoin(body.CancelRejoin)
+	}
+	return c.serveRead(request)
+}
+
+func wrapCommitResponse(response *korvelv1.CommitResponse, err error) (*korvelv1.Response, error) {
+	return &korvelv1.Response{Body: &korvelv1.Response_Commit{Commit: response}}, err
+}
+
+// confirmRefusal turns an API error into a response, but only if this replica is still the
+// leader: a deposed one may have refused on outdated state. Other errors go to the router.
+func (s *service) confirmRefusal(ctx context.Context, response *korvelv1.Response, err error) (*korvelv1.Response, error) {
+	if errors.Is(err, group.ErrUnreadable) {
+		s.config.Logger.Error("group state is unreadable", "shard", s.replica.ShardID(), "error", err)
+	}
+	if korvelv1.GetErrorCode(err) == korvelv1.Error_UNSPECIFIED {
+		return response, err
+	}
+	return servicepb.NewErrorResponse(err), s.replica.ReadBarrier(ctx)
+}
+
+// readState runs a short read, which delays Apply.
+func (s *service) readState(read func(*group.View) error) error {
+	return s.replica.View(func(reader shard.Reader) error { return s.Read(reader, read) })
+}
+
+// readSnapshot runs a read of any length.
+func (s *service) readSnapshot(read func(*group.View) error) error {
+	return s.replica.ViewSnapshot(func(reader shard.Reader) error { return group.ReadSnapshot(reader, read) })
+}
+
+// proposeCommand returns the error of the log or else that of the state machine.
+func (s *service) proposeCommand(ctx context.Context, command *grouppb.Command) (*group.Result, error) {
+	encoded, err := group.EncodeCommand(command)
+	if err != nil {
+		return &group.Result{}, err
+	}
+	return unwrapResult(s.replica.Propose(ctx, encoded))
+}
+
+func unwrapResult(untyped any, err error) (*group.Result, error) {
+	if err != nil {
+		return &group.Result{}, err
+	}
+	result := untyped.(*group.Result)
+	return result, result.Err
+}

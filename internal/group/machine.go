@@ -1,0 +1,206 @@
+package group
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// The first byte of a command. Its high four bits are the format version.
+const (
+	protobufCommandFormat = 0x10
+	messageCommandFormat  = 0x11
+)
+
+// Machine is the deterministic state machine of one group shard.
+type Machine struct {
+	layout     shard.Layout
+	cacheBytes int
+	// groups and counters are derived from the store and never affect a result.
+	groups   *Cache[*groupState]
+	counters *grouppb.Counters
+	// keyBuffer and valueBuffer are reused for each record, since the store copies.
+	keyBuffer, valueBuffer []byte
+}
+
+// NewMachine returns a state machine whose cache holds at most about cacheBytes.
+func NewMachine(layout shard.Layout, cacheBytes int) *Machine {
+	m := &Machine{layout: layout, cacheBytes: cacheBytes}
+	m.ResetCaches()
+	return m
+}
+
+// ResetCaches implements shard.StateMachine.
+func (m *Machine) ResetCaches() {
+	m.groups, m.counters = NewCache[*groupState](m.cacheBytes), nil
+}
+
+// Result is the outcome of one command.
+type Result struct {
+	// Err is nil if the command, or an earlier copy of it, was applied.
+	Err error
+	// Sequence is that of the command's first record.
+	Sequence uint64
+	GroupID  ID
+	// message is the encoded record of a message that the command appended.
+	message []byte
+	// Effects is nil for a message.
+	*Effects
+}
+
+// Effects is the part of a Result that a message does not have.
+type Effects struct {
+	Records []*korvelv1.Record
+	// RemovedUsers may read nothing after Records[0].
+	RemovedUsers []string
+	// OutboxShards are the account shards that have new reports to receive.
+	OutboxShards []shard.ID
+	// Reports answers a Resolve.
+	Reports []*servicepb.MembershipReport
+	// HasMore means that an Expire reached its work limit.
+	HasMore bool
+}
+
+// BuildEvent returns the records that the command appended, or nil if there are none.
+func (r *Result) BuildEvent() *servicepb.GroupEvent {
+	if r.message != nil {
+		record, _ := parseRecord(r.message) // Apply has parsed it.
+		return &servicepb.GroupEvent{GroupId: r.GroupID[:], Records: []*korvelv1.Record{record.buildRecord(r.Sequence)}}
+	}
+	if r.Effects == nil || len(r.Records) == 0 {
+		return nil
+	}
+	return &servicepb.GroupEvent{GroupId: r.GroupID[:], Records: r.Records, RemovedUsers: r.RemovedUsers}
+}
+
+// EncodeCommand returns the log entry of command.
+func EncodeCommand(command *grouppb.Command) ([]byte, error) {
+	encoded := make([]byte, 1+command.SizeVT())
+	encoded[0] = protobufCommandFormat
+	_, err := command.MarshalToSizedBufferVT(encoded[1:])
+	return encoded, err
+}
+
+// transaction is the application of one command.
+type transaction struct {
+	View
+	machine *Machine
+	store   shard.Store
+	result  *Result
+}
+
+// Apply implements shard.StateMachine. It returns a *Result. It panics on a command or row that
+// it cannot read, because skipping one would make this replica diverge from the others.
+func (m *Machine) Apply(store shard.Store, command []byte) any {
+	t := transaction{View: View{reader: store, groups: m.groups}, machine: m, store: store, result: &Result{}}
+	if len(command) > messageHeaderBytes && command[0] == messageCommandFormat {
+		t.result.Err = t.applyMessage(command)
+	} else if len(command) > 0 && command[0] == protobufCommandFormat {
+		t.result.Err = t.applyCommand(decodeRow[grouppb.Command](&t.View, command[1:]))
+	} else {
+		t.err = fmt.Errorf("%w: command starts with %.1x", ErrUnreadable, command)
+	}
+	if t.err != nil {
+		panic(t.err)
+	}
+	return t.result
+}
+
+func (t *transaction) applyCommand(command *grouppb.Command) error {
+	t.result.Effects = &Effects{}
+	copy(t.result.GroupID[:], command.GroupId)
+	switch id := t.result.GroupID; body := command.Body.(type) {
+	case *grouppb.Command_Commit:
+		return t.applyCommit(id, body.Commit)
+	case *grouppb.Command_RequestRemoval:
+		return t.applyRequestRemoval(id, body.RequestRemoval)
+	case *grouppb.Command_ReplaceGroupInfo:
+		return t.applyReplaceGroupInfo(id, body.ReplaceGroupInfo)
+	case *grouppb.Command_CancelRejoin:
+		return t.applyCancelRejoin(id, body.CancelRejoin.User)
+	case *grouppb.Command_Refuse:
+		return t.applyRefuse(id, body.Refuse)
+	case *grouppb.Command_Resolve:
+		t.applyResolve(body.Resolve)
+	case *grouppb.Command_AcknowledgeReports:
+		t.applyAcknowledgeReports(body.AcknowledgeReports)
+	case *grouppb.Command_Expire:
+		t.applyExpire(body.Expire)
+	default:
+		t.recordError(fmt.Errorf("%w: command of unknown type", ErrUnreadable))
+	}
+	return nil
+}
+
+// loadGroup returns the cached state of a group, or nil if the group does not exist.
+func (t *transaction) loadGroup(id ID) *groupState {
+	group, found := t.groups.Get(id)
+	if !found {
+		if group = t.readGroup(id); group != nil {
+			t.cacheGroup(group)
+		}
+	}
+	return group
+}
+
+func (t *transaction) cacheGroup(group *groupState) {
+	t.groups.Put(group.id, group, group.estimateBytes())
+}
+
+func (t *transaction) saveGroup(group *groupState) {
+	t.saveRow(groupTable.buildPrefix(group.id), &group.Group)
+}
+
+func (t *transaction) saveRow(key []byte, row interface{ MarshalVT() ([]byte, error) }) {
+	value, err := row.MarshalVT()
+	t.recordError(err)
+	t.store.Set(key, value)
+}
+
+func (t *transaction) loadCounters() *grouppb.Counters {
+	if t.machine.counters == nil {
+		t.machine.counters = t.readCounters()
+	}
+	return t.machine.counters
+}
+
+// deleteRows deletes a group's rows of a table that holds few of them.
+func (t *transaction) deleteRows(from table, id ID) {
+	var keys []string
+	t.scanPrefix(from.buildPrefix(id), func(key, _ []byte) { keys = append(keys, string(key)) })
+	for _, key := range keys {
+		t.store.Delete([]byte(key))
+	}
+}
+
+// appendHandshake appends a record that is not a message and returns its sequence.
+func (t *transaction) appendHandshake(group *groupState, record *korvelv1.Record) uint64 {
+	record.Sequence = t.appendEncodedRecord(group, appendRecord(nil, record, nil), 0)
+	t.result.Records = append(t.result.Records, record)
+	return record.Sequence
+}
+
+// maxReusedBufferBytes keeps one large commit from being retained as the value buffer.
+const maxReusedBufferBytes = 64 << 10
+
+func (t *transaction) appendEncodedRecord(group *groupState, encoded []byte, fingerprint uint32) uint64 {
+	m, clock := t.machine, t.loadCounters().Clock
+	if hasGrown := group.advanceHead(fingerprint); hasGrown {
+		t.cacheGroup(group)
+	}
+	m.keyBuffer = binary.BigEndian.AppendUint64(recordTable.appendPrefix(m.keyBuffer[:0], group.id), group.head)
+	value := append(binary.BigEndian.AppendUint32(m.valueBuffer[:0], clock), encoded[4:]...)
+	t.store.Set(m.keyBuffer, value)
+	if len(value) <= maxReusedBufferBytes {
+		m.valueBuffer = value
+	}
+	if !group.IsExpiryQueued {
+		t.queueExpiry(group, clock)
+		t.saveGroup(group)
+	}
+	return group.head
+}

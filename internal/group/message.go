@@ -1,0 +1,166 @@
+package group
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// A message command is the format byte, the group ID, the cursor and the stored record.
+const (
+	messageCursorOffset  = 1 + korvelv1.GroupIDBytes
+	messageHeaderBytes   = messageCursorOffset + 8
+	maxGenerationIDBytes = 64
+)
+
+// EncodeMessage checks the shape of a message and returns the command that appends it.
+func EncodeMessage(id ID, user string, request *korvelv1.SendRequest) ([]byte, error) {
+	generationID := request.GenerationId
+	if err := cmp.Or(checkSize("message", request.Message, korvelv1.MaxMessageBytes),
+		checkSize("generation_id", generationID, maxGenerationIDBytes)); err != nil {
+		return nil, err
+	}
+	message, err := mls.ParseMessage(request.Message)
+	switch {
+	case err != nil:
+		return nil, newInvalidError("message: %v", err)
+	case message.Private == nil || message.Private.ContentType != mls.ContentApplication:
+		return nil, newInvalidError("message is not a PrivateMessage with application content")
+	case !bytes.Equal(message.Private.GroupID, id[:]):
+		return nil, newInvalidError("message is for group %.32x, expected %x", message.Private.GroupID, id)
+	}
+	if len(generationID) == 0 {
+		hash := sha256.Sum256(request.Message)
+		generationID = hash[:]
+	}
+	command := make([]byte, 0, messageHeaderBytes+recordOverheadBytes+len(user)+len(generationID)+len(request.Message))
+	command = binary.BigEndian.AppendUint64(append(append(command, messageCommandFormat), id[:]...), request.AfterSequence)
+	record := korvelv1.Record{Kind: korvelv1.Record_MESSAGE, Epoch: message.Private.Epoch, User: user, Body: request.Message}
+	return appendRecord(command, &record, generationID), nil
+}
+
+func (v *View) parseMessageCommand(command []byte) (id ID, cursor uint64, message storedRecord) {
+	return ID(command[1:]), binary.BigEndian.Uint64(command[messageCursorOffset:]), v.parseRecord(command[messageHeaderBytes:])
+}
+
+// applyMessage looks for an earlier copy before any other check, so that a retry of an applied
+// message is never refused. The sender has processed the log up to its cursor, so neither a copy
+// nor a sibling's message of the same generation can be there.
+func (t *transaction) applyMessage(command []byte) (err error) {
+	id, cursor, message := t.parseMessageCommand(command)
+	group := t.loadGroup(id)
+	if group == nil {
+		return NewNotMemberError(id, string(message.user))
+	}
+	if cursor <= group.head {
+		if group.head-cursor > duplicateWindow || cursor+1 < group.FirstSequence {
+			return ErrCursorTooOld
+		}
+		if t.result.Sequence, err = t.findRecentCopy(group, cursor, &message); t.result.Sequence != 0 || err != nil {
+			return err
+		}
+	}
+	switch {
+	case !t.isMember(group, message.user):
+		return NewNotMemberError(id, string(message.user))
+	case cursor > group.head || message.epoch > group.Epoch:
+		return newInvalidError("epoch %d or after_sequence %d is ahead of the group's epoch %d and head %d", message.epoch, cursor, group.Epoch, group.head)
+	case message.epoch < group.FirstMessageEpoch || group.Epoch-message.epoch > korvelv1.MessageEpochWindow: // I4
+		return korvelv1.Errorf(korvelv1.Error_WRONG_EPOCH, "epoch %d accepts no more messages, the group's epoch is %d", message.epoch, group.Epoch)
+	}
+	t.result.GroupID, t.result.message = id, command[messageHeaderBytes:]
+	t.result.Sequence = t.appendEncodedRecord(group, t.result.message, message.computeFingerprint())
+	return nil
+}
+
+func (t *transaction) isMember(group *groupState, user []byte) bool {
+	if _, found := group.senders[string(user)]; found {
+		return true
+	}
+	if t.GetMember(group.id, string(user)).GetState() != korvelv1.Membership_MEMBER {
+		return false
+	}
+	if group.senders == nil {
+		group.senders = map[string]struct{}{}
+	}
+	group.senders[string(user)] = struct{}{}
+	t.cacheGroup(group)
+	return true
+}
+
+// findRecentCopy is findCopy over (cursor, head]. It reads only the records whose fingerprint
+// matches or is not cached yet.
+func (t *transaction) findRecentCopy(group *groupState, cursor uint64, message *storedRecord) (uint64, error) {
+	count := int(group.head - cursor)
+	if count > len(group.fingerprints) {
+		group.fingerprints = append(t.readFingerprints(group.id, cursor+1, count-len(group.fingerprints)), group.fingerprints...)
+		t.cacheGroup(group)
+	}
+	fingerprint := message.computeFingerprint()
+	for remaining := group.fingerprints[len(group.fingerprints)-count:]; ; {
+		index := slices.Index(remaining, fingerprint)
+		if index < 0 {
+			return 0, nil
+		}
+		remaining = remaining[index+1:]
+		candidate := group.head - uint64(len(remaining))
+		if sequence, err := t.findCopy(group.id, candidate, candidate, *message); sequence != 0 || err != nil {
+			return sequence, err
+		}
+	}
+}
+
+func (v *View) readFingerprints(id ID, first uint64, count int) []uint32 {
+	fingerprints := make([]uint32, count)
+	v.scanRecords(id, first, first+uint64(count)-1, func(sequence uint64, encoded []byte) bool {
+		record := v.parseRecord(encoded)
+		fingerprints[sequence-first] = record.computeFingerprint()
+		return true
+	})
+	return fingerprints
+}
+
+// findCopy returns the sequence of a copy of message in [first, last], zero if there is none, or
+// an error if a different message of the same user has its generation ID.
+func (v *View) findCopy(id ID, first, last uint64, message storedRecord) (copySequence uint64, err error) {
+	v.scanRecords(id, first, last, func(sequence uint64, encoded []byte) bool {
+		record := v.parseRecord(encoded)
+		if !bytes.Equal(record.generationID, message.generationID) || !bytes.Equal(record.user, message.user) {
+			return true
+		}
+		if bytes.Equal(record.body, message.body) {
+			copySequence = sequence
+		} else {
+			err = korvelv1.Errorf(korvelv1.Error_DUPLICATE_GENERATION, "record %d has generation_id %x", sequence, message.generationID)
+		}
+		return false
+	})
+	return copySequence, err
+}
+
+// AdvanceMessageCursor performs the search that Apply declined with ErrCursorTooOld. It returns
+// either the sequence of an earlier copy, or the command with its cursor moved to the head.
+// It can take long, so v should read a snapshot.
+func (v *View) AdvanceMessageCursor(command []byte) (copySequence uint64, advanced []byte, err error) {
+	id, cursor, message := v.parseMessageCommand(command)
+	group := v.readGroup(id)
+	if group == nil || v.GetMember(id, string(message.user)) == nil {
+		return 0, nil, NewNotMemberError(id, string(message.user))
+	}
+	// No message of an epoch precedes the start of that epoch.
+	cursor = max(cursor, v.getEpochRow(id, message.epoch).GetSequence())
+	if copySequence, err = v.findCopy(id, cursor+1, group.head, message); copySequence != 0 || err != nil {
+		return copySequence, nil, err
+	}
+	if cursor+1 < group.FirstSequence {
+		return 0, nil, korvelv1.Errorf(korvelv1.Error_EXPIRED, "after_sequence %d precedes the oldest retained record, %d", cursor, group.FirstSequence)
+	}
+	advanced = bytes.Clone(command)
+	binary.BigEndian.PutUint64(advanced[messageCursorOffset:], group.head)
+	return 0, advanced, nil
+}

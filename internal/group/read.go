@@ -1,0 +1,139 @@
+package group
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	defaultFetchBytes = 1 << 20
+	maxFetchBytes     = 4 << 20
+	maxConflictBytes  = 1 << 20
+)
+
+// Fetch returns the consecutive records that user may read after the request's cursor.
+func (v *View) Fetch(id ID, user string, request *korvelv1.FetchRequest) (*korvelv1.FetchResponse, error) {
+	group, member := v.readGroup(id), v.GetMember(id, user)
+	if group == nil || member == nil {
+		return nil, NewNotMemberError(id, user)
+	}
+	response := &korvelv1.FetchResponse{
+		HeadSequence: group.head, Epoch: group.Epoch, FirstSequence: max(group.FirstSequence, member.Spans[0].FirstSequence),
+	}
+	if latest := member.Spans[len(member.Spans)-1]; latest.LastSequence != 0 {
+		response.HeadSequence, response.Epoch = latest.LastSequence, min(latest.LastEpoch+1, group.Epoch)
+	}
+	cursor := max(request.AfterSequence, group.FirstSequence-1)
+	for _, span := range member.Spans {
+		if last := cmp.Or(span.LastSequence, group.head); cursor < last {
+			limit := min(cmp.Or(request.MaxBytes, defaultFetchBytes), maxFetchBytes)
+			response.Records = v.copyRecords(id, max(cursor+1, span.FirstSequence), last, int(limit))
+			break
+		}
+	}
+	return response, nil
+}
+
+// copyRecords returns the longest prefix of [first, last] within maxBytes, or else one record.
+func (v *View) copyRecords(id ID, first, last uint64, maxBytes int) (records []*korvelv1.Record) {
+	v.scanRecords(id, first, last, func(sequence uint64, encoded []byte) bool {
+		if maxBytes -= len(encoded); maxBytes < 0 && len(records) > 0 {
+			return false
+		}
+		record := v.parseRecord(bytes.Clone(encoded))
+		records = append(records, record.buildRecord(sequence))
+		return true
+	})
+	return records
+}
+
+// BuildConflict returns the records that the sender of a refused commit has missed.
+func (v *View) BuildConflict(id ID, user string, afterSequence uint64) (*korvelv1.Conflict, error) {
+	fetched, err := v.Fetch(id, user, &korvelv1.FetchRequest{AfterSequence: afterSequence, MaxBytes: maxConflictBytes})
+	if err != nil {
+		return nil, err
+	}
+	return &korvelv1.Conflict{Epoch: fetched.Epoch, HeadSequence: fetched.HeadSequence, Records: fetched.Records}, nil
+}
+
+// GetHead returns the head of the group that topic names and how far each of its users may read.
+func (v *View) GetHead(topic *servicepb.Topic) *servicepb.GroupHead {
+	head := &servicepb.GroupHead{ReadableSequences: make([]uint64, len(topic.Users))}
+	id, err := ParseID(topic.Key)
+	group := v.readGroup(id)
+	if err != nil || group == nil {
+		return head
+	}
+	head.HeadSequence, head.LastRemovalSequence = group.head, group.LastRemovalSequence
+	for index, user := range topic.Users {
+		if _, isSender := group.senders[user]; isSender {
+			head.ReadableSequences[index] = servicepb.UnlimitedSequence
+		} else if member := v.GetMember(id, user); member != nil {
+			head.ReadableSequences[index] = cmp.Or(member.Spans[len(member.Spans)-1].LastSequence, servicepb.UnlimitedSequence)
+		}
+	}
+	return head
+}
+
+// CheckEpochAccess refuses an epoch whose tree and GroupInfo user may not read.
+func (v *View) CheckEpochAccess(id ID, user string, epoch uint64) error {
+	member := v.GetMember(id, user)
+	if member == nil {
+		return NewNotMemberError(id, user)
+	}
+	precedesJoin := member.JoinKind == korvelv1.GetJoinResponse_EXTERNAL_COMMIT && epoch == member.JoinEpoch-1
+	if !precedesJoin && !slices.ContainsFunc(member.Spans, func(span *grouppb.Span) bool {
+		return span.FirstEpoch <= epoch && (span.LastSequence == 0 || epoch <= span.LastEpoch)
+	}) {
+		return korvelv1.Errorf(korvelv1.Error_NOT_MEMBER, "user %q is not a member of group %x in epoch %d", user, id, epoch)
+	}
+	if current, _ := v.GetPosition(id); epoch > current {
+		return korvelv1.Errorf(korvelv1.Error_NOT_FOUND, "epoch %d is ahead of the group's epoch %d", epoch, current)
+	}
+	return nil
+}
+
+// GetJoin returns the latest join of user, without its tree.
+func (v *View) GetJoin(id ID, user string) (*korvelv1.GetJoinResponse, error) {
+	group, member := v.readGroup(id), v.GetMember(id, user)
+	if group == nil || member == nil {
+		return nil, NewNotMemberError(id, user)
+	}
+	if member.JoinSequence < group.FirstSequence {
+		return nil, korvelv1.Errorf(korvelv1.Error_EXPIRED, "the join at record %d is no longer retained", member.JoinSequence)
+	}
+	response := &korvelv1.GetJoinResponse{Kind: member.JoinKind, Sequence: member.JoinSequence, TreeEpoch: member.JoinEpoch}
+	if member.JoinKind == korvelv1.GetJoinResponse_EXTERNAL_COMMIT {
+		encoded, _ := v.reader.Get(recordTable.buildNumberKey(id, member.JoinSequence))
+		response.Message, response.TreeEpoch = v.parseRecord(encoded).body, member.JoinEpoch-1
+	}
+	groupInfo := v.getEpochRow(id, response.TreeEpoch).GetGroupInfo()
+	info, err := mls.ParseGroupInfo(groupInfo)
+	if err != nil {
+		return nil, fmt.Errorf("%w: GroupInfo of epoch %d: %w", ErrUnreadable, response.TreeEpoch, err)
+	}
+	if response.TreeHash = info.Context.TreeHash; member.JoinKind == korvelv1.GetJoinResponse_WELCOME {
+		response.Message, err = v.readWelcome(id, member)
+	} else {
+		response.GroupInfo = groupInfo
+	}
+	return response, err
+}
+
+// readWelcome returns the Welcome that added member, without the other recipients' secrets.
+func (v *View) readWelcome(id ID, member *grouppb.Member) ([]byte, error) {
+	encoded, _ := v.reader.Get(welcomeTable.buildNumberKey(id, member.JoinEpoch))
+	if message, err := mls.ParseMessage(encoded); err == nil && message.Welcome != nil {
+		if welcome, found := message.Welcome.SelectRecipient(member.KeyPackageRef); found {
+			return (&mls.Message{Welcome: welcome}).Marshal(), nil
+		}
+	}
+	return nil, fmt.Errorf("%w: Welcome of epoch %d", ErrUnreadable, member.JoinEpoch)
+}

@@ -1,0 +1,64 @@
+package group
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/crypto/cryptobyte"
+
+	"korvel.example/korvel/mls/wire"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// storedRecord is the row of a record. Its slices alias the encoding.
+type storedRecord struct {
+	// clock is the shard's clock at the append. It comes first so that Apply can overwrite it.
+	clock        uint32
+	kind         korvelv1.Record_Kind
+	epoch        uint64
+	user         []byte
+	generationID []byte
+	// proposals is a concatenation of vectors.
+	proposals []byte
+	body      []byte
+}
+
+const recordOverheadBytes = 4 + 1 + 8 + 3*4
+
+func appendRecord(dst []byte, record *korvelv1.Record, generationID []byte) []byte {
+	dst = append(dst, 0, 0, 0, 0, byte(record.Kind))
+	dst = binary.BigEndian.AppendUint64(dst, record.Epoch)
+	dst = append(wire.AppendVarint(dst, len(record.User)), record.User...)
+	dst = wire.AppendVector(dst, generationID)
+	var proposals []byte
+	for _, proposal := range record.Proposals {
+		proposals = wire.AppendVector(proposals, proposal)
+	}
+	return append(wire.AppendVector(dst, proposals), record.Body...)
+}
+
+func parseRecord(encoded []byte) (record storedRecord, err error) {
+	input, kind := cryptobyte.String(encoded), uint8(0)
+	if !input.ReadUint32(&record.clock) || !input.ReadUint8(&kind) || !input.ReadUint64(&record.epoch) ||
+		!wire.ReadVector(&input, &record.user) || !wire.ReadVector(&input, &record.generationID) ||
+		!wire.ReadVector(&input, &record.proposals) {
+		return storedRecord{}, fmt.Errorf("%w: record of %d bytes", ErrUnreadable, len(encoded))
+	}
+	record.kind, record.body = korvelv1.Record_Kind(kind), input
+	return record, nil
+}
+
+// computeFingerprint is equal for two messages with the same sender and generation ID.
+func (r *storedRecord) computeFingerprint() uint32 {
+	return uint32(xxhash.Sum64(r.generationID) + xxhash.Sum64(r.user))
+}
+
+func (r *storedRecord) buildRecord(sequence uint64) *korvelv1.Record {
+	record := &korvelv1.Record{Sequence: sequence, Kind: r.kind, Epoch: r.epoch, User: string(r.user), Body: r.body}
+	var proposal []byte
+	for input := cryptobyte.String(r.proposals); !input.Empty() && wire.ReadVector(&input, &proposal); {
+		record.Proposals = append(record.Proposals, proposal)
+	}
+	return record
+}

@@ -1,0 +1,120 @@
+package group
+
+import (
+	"bytes"
+	"slices"
+
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// GetRemoval returns nil if the service is not proposing to remove user.
+func (v *View) GetRemoval(id ID, user string) *grouppb.Removal {
+	return getRow[grouppb.Removal](v, removalTable.buildNameKey(id, user))
+}
+
+// ListRemovals returns the removals that the service is proposing in a group.
+func (v *View) ListRemovals(id ID) (removals []*grouppb.Removal) {
+	if group := v.readGroup(id); group != nil && group.HasRemovals {
+		v.scanPrefix(removalTable.buildPrefix(id), func(_, value []byte) {
+			removals = append(removals, decodeRow[grouppb.Removal](v, value))
+		})
+	}
+	return removals
+}
+
+// BuildRemoval returns the command that stores removal and proposes it in epoch.
+func (a *Admitter) BuildRemoval(epoch *Epoch, removal *grouppb.Removal) (*grouppb.RequestRemoval, error) {
+	isImmediate := epoch.Public.Tree().MemberCount() == 1 && !mayRejoin(removal)
+	command := &grouppb.RequestRemoval{Epoch: epoch.Public.Epoch(), Removal: removal, IsImmediate: isImmediate}
+	return command, a.signRemoval(epoch.Public, removal)
+}
+
+func (a *Admitter) signRemoval(public *mls.PublicGroup, removal *grouppb.Removal) error {
+	context := public.Context()
+	index, leaf, err := public.Tree().FindLeaf([]byte(removal.User))
+	if err != nil {
+		return err
+	}
+	if leaf == nil {
+		return NewNotMemberError(ID(context.GroupID), removal.User)
+	}
+	message, err := mls.NewExternalProposal(context.Suite, context.GroupID, context.Epoch, 0, a.senderKey.Seed(), mls.NewRemoveProposal(index))
+	if err == nil {
+		removal.Proposal = message.Marshal()
+	}
+	return err
+}
+
+// mayRejoin is true for an eviction, and for a leave whose devices have all been revoked.
+func mayRejoin(removal *grouppb.Removal) bool {
+	return len(removal.LeavingDevices) == 0 && !removal.IsDeactivated
+}
+
+// DropRevokedLeavers cancels the requests to leave that came from revoked devices.
+func DropRevokedLeavers(removal *grouppb.Removal, devices []*korvelv1.Device) {
+	removal.LeavingDevices = slices.DeleteFunc(removal.LeavingDevices, func(key []byte) bool {
+		return slices.ContainsFunc(devices, func(device *korvelv1.Device) bool {
+			return device.State == korvelv1.Device_REVOKED && bytes.Equal(device.Key, key)
+		})
+	})
+}
+
+func (t *transaction) applyRequestRemoval(id ID, command *grouppb.RequestRemoval) error {
+	group, removal := t.loadGroup(id), command.Removal
+	member := t.GetMember(id, removal.User)
+	if group == nil || group.Epoch != command.Epoch || member.GetState() != korvelv1.Membership_MEMBER {
+		return ErrConflict
+	}
+	if t.GetRemoval(id, removal.User) == nil || command.IsImmediate {
+		t.appendRemoveProposal(group, removal)
+	}
+	t.saveRemoval(group, removal)
+	if command.IsImmediate {
+		t.removeWithoutCommit(group, removal.User, member)
+	}
+	t.saveGroup(group)
+	return nil
+}
+
+func (t *transaction) appendRemoveProposal(group *groupState, removal *grouppb.Removal) {
+	t.appendHandshake(group, &korvelv1.Record{Kind: korvelv1.Record_PROPOSAL, Epoch: group.Epoch, Body: removal.Proposal})
+}
+
+func (t *transaction) saveRemoval(group *groupState, removal *grouppb.Removal) {
+	t.saveRow(removalTable.buildNameKey(group.id, removal.User), removal)
+	group.HasRemovals = true
+}
+
+// replaceRemovals repeats in a new epoch the proposals that its commit did not cover.
+func (t *transaction) replaceRemovals(group *groupState, removals []*grouppb.Removal) {
+	if group.HasRemovals {
+		t.deleteRows(removalTable, group.id)
+		group.HasRemovals = false
+	}
+	for _, removal := range removals {
+		t.appendRemoveProposal(group, removal)
+		t.saveRemoval(group, removal)
+	}
+}
+
+func (t *transaction) applyCancelRejoin(id ID, user string) error {
+	group, member := t.loadGroup(id), t.GetMember(id, user)
+	switch {
+	case group == nil || member == nil:
+		return korvelv1.Errorf(korvelv1.Error_NOT_FOUND, "user %q has never been in group %x", user, id)
+	case member.State == korvelv1.Membership_MEMBER:
+		return korvelv1.Errorf(korvelv1.Error_WRONG_EPOCH, "user %q has a leaf in epoch %d", user, group.Epoch)
+	case member.State == korvelv1.Membership_EVICTED:
+		t.removeWithoutCommit(group, user, member)
+	}
+	return nil
+}
+
+func (t *transaction) removeWithoutCommit(group *groupState, user string, member *grouppb.Member) {
+	change := &grouppb.MemberChange{User: user, State: korvelv1.Membership_REMOVED, RevocationCount: member.RevocationCount}
+	reports := reportBatch{}
+	reports.add(t.machine.layout, buildReport(group.id, user, t.changeMember(group, change)))
+	t.queueReports(reports)
+}

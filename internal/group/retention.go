@@ -1,0 +1,101 @@
+package group
+
+import (
+	"bytes"
+
+	"korvel.example/korvel/internal/group/grouppb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	// One Expire reads about expireBudgetBytes. A group and a record count as at least
+	// groupVisitBytes and recordVisitBytes.
+	expireBudgetBytes = 1 << 20
+	groupVisitBytes   = 8 << 10
+	recordVisitBytes  = 512
+	// visitsPerRetention bounds how often a busy group is trimmed.
+	visitsPerRetention = 30
+)
+
+// GetClock returns the shard's clock, which dates records for retention. It counts the seconds
+// that leaders have measured with monotonic clocks, so no wall-clock jump can expire a record.
+func (v *View) GetClock() uint32 { return v.readCounters().Clock }
+
+// queueExpiry schedules a visit for when records dated clock expire. Each group that has records
+// is queued exactly once, so expiry never scans idle groups.
+func (t *transaction) queueExpiry(group *groupState, clock uint32) {
+	t.store.Set(buildExpiryKey(clock, group.id), nil)
+	group.IsExpiryQueued = true
+}
+
+func (t *transaction) applyExpire(command *grouppb.Expire) {
+	counters := t.loadCounters()
+	counters.Clock = max(counters.Clock, command.Clock)
+	t.saveRow(buildCountersKey(), counters)
+	if counters.Clock <= command.RetentionSeconds {
+		return
+	}
+	cutoff, budget := counters.Clock-command.RetentionSeconds, expireBudgetBytes
+	var dueKeys [][]byte
+	t.store.Scan(buildExpiryKey(0, ID{}), buildExpiryKey(cutoff, ID{}), func(key, _ []byte) bool {
+		dueKeys = append(dueKeys, bytes.Clone(key))
+		return len(dueKeys)*groupVisitBytes < budget
+	})
+	for _, key := range dueKeys {
+		t.store.Delete(key)
+		if group := t.loadGroup(ID(key[len(key)-len(ID{}):])); group != nil {
+			budget -= t.trimGroup(group, cutoff, command.RetentionSeconds/visitsPerRetention, budget)
+		}
+		if budget -= groupVisitBytes; budget <= 0 {
+			t.result.HasMore = true
+			return
+		}
+	}
+}
+
+// trimGroup deletes about budget bytes of the records dated before cutoff, queues the next visit
+// and returns the bytes that it used.
+func (t *transaction) trimGroup(group *groupState, cutoff, visitInterval uint32, budget int) (usedBytes int) {
+	var startedEpochs []uint64
+	end, nextClock := group.FirstSequence, uint32(0)
+	t.scanRecords(group.id, group.FirstSequence, group.head, func(sequence uint64, encoded []byte) bool {
+		record := t.parseRecord(encoded)
+		if nextClock = record.clock; record.clock >= cutoff || usedBytes >= budget {
+			return false
+		}
+		if record.kind == korvelv1.Record_COMMIT {
+			startedEpochs = append(startedEpochs, record.epoch+1)
+		}
+		end, usedBytes = sequence+1, usedBytes+max(len(encoded), recordVisitBytes)
+		return true
+	})
+	for ; group.FirstSequence < end; group.FirstSequence++ {
+		t.store.Delete(recordTable.buildNumberKey(group.id, group.FirstSequence))
+	}
+	t.trimEpochs(group, startedEpochs)
+	group.IsExpiryQueued = false
+	if end <= group.head {
+		if nextClock >= cutoff {
+			nextClock = max(nextClock, cutoff+visitInterval)
+		}
+		t.queueExpiry(group, nextClock)
+	}
+	t.saveGroup(group)
+	return usedBytes
+}
+
+// trimEpochs deletes the Welcomes of the epochs whose commits have expired, and the epochs that
+// precede the checkpoint of the last of them.
+func (t *transaction) trimEpochs(group *groupState, startedEpochs []uint64) {
+	if len(startedEpochs) == 0 {
+		return
+	}
+	for _, epoch := range startedEpochs {
+		t.store.Delete(welcomeTable.buildNumberKey(group.id, epoch))
+	}
+	checkpoint := t.getEpochRow(group.id, startedEpochs[len(startedEpochs)-1]).GetCheckpointEpoch()
+	for ; group.FirstEpoch < checkpoint; group.FirstEpoch++ {
+		t.store.Delete(epochTable.buildNumberKey(group.id, group.FirstEpoch))
+		t.store.Delete(treeTable.buildNumberKey(group.id, group.FirstEpoch))
+	}
+}

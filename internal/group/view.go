@@ -1,0 +1,148 @@
+package group
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// View reads a shard's applied state. It is valid only inside the callback that received it.
+type View struct {
+	reader shard.Reader
+	// groups is nil in a view of a snapshot.
+	groups *Cache[*groupState]
+	// err is the first decoding failure. It overrides the callback's result.
+	err error
+}
+
+// Read calls read with a view that uses the machine's cache. The caller must exclude Apply.
+func (m *Machine) Read(reader shard.Reader, read func(*View) error) error {
+	return (&View{reader: reader, groups: m.groups}).run(read)
+}
+
+// ReadSnapshot calls read with a view that uses no cache.
+func ReadSnapshot(reader shard.Reader, read func(*View) error) error {
+	return (&View{reader: reader}).run(read)
+}
+
+func (v *View) run(read func(*View) error) error {
+	err := read(v)
+	return cmp.Or(v.err, err)
+}
+
+func (v *View) recordError(err error) {
+	if v.err == nil {
+		v.err = err
+	}
+}
+
+type row[T any] interface {
+	*T
+	UnmarshalVT([]byte) error
+}
+
+func (v *View) unmarshalRow(into interface{ UnmarshalVT([]byte) error }, value []byte) {
+	if err := into.UnmarshalVT(value); err != nil {
+		v.recordError(fmt.Errorf("%w: %T: %w", ErrUnreadable, into, err))
+	}
+}
+
+func decodeRow[T any, P row[T]](v *View, value []byte) P {
+	decoded := P(new(T))
+	v.unmarshalRow(decoded, value)
+	return decoded
+}
+
+// getRow returns nil if key is absent.
+func getRow[T any, P row[T]](v *View, key []byte) P {
+	if value, found := v.reader.Get(key); found {
+		return decodeRow[T, P](v, value)
+	}
+	return nil
+}
+
+func (v *View) parseRecord(encoded []byte) storedRecord {
+	record, err := parseRecord(encoded)
+	v.recordError(err)
+	return record
+}
+
+func (v *View) scanPrefix(prefix []byte, visit func(key, value []byte)) {
+	v.reader.Scan(prefix, shard.ComputePrefixEnd(prefix), func(key, value []byte) bool {
+		visit(key, value)
+		return true
+	})
+}
+
+// scanRecords visits the records in [first, last]. encoded is valid only during the call.
+func (v *View) scanRecords(id ID, first, last uint64, visit func(sequence uint64, encoded []byte) bool) {
+	if first <= last {
+		v.reader.Scan(recordTable.buildNumberKey(id, first), recordTable.buildNumberKey(id, last+1),
+			func(key, value []byte) bool { return visit(parseKeyNumber(key), value) })
+	}
+}
+
+// readGroup returns nil if the group does not exist. It does not change the cache.
+func (v *View) readGroup(id ID) *groupState {
+	if v.groups != nil {
+		if group, found := v.groups.Peek(id); found {
+			return group
+		}
+	}
+	value, found := v.reader.Get(groupTable.buildPrefix(id))
+	if !found {
+		return nil
+	}
+	group := &groupState{id: id}
+	v.unmarshalRow(&group.Group, value)
+	group.head = group.FirstSequence - 1
+	prefix := recordTable.buildPrefix(id)
+	v.reader.ScanReverse(prefix, shard.ComputePrefixEnd(prefix), func(key, _ []byte) bool {
+		group.head = parseKeyNumber(key)
+		return false
+	})
+	return group
+}
+
+func (v *View) readCounters() *grouppb.Counters {
+	value, _ := v.reader.Get(buildCountersKey())
+	return decodeRow[grouppb.Counters](v, value)
+}
+
+func (v *View) getEpochRow(id ID, epoch uint64) *grouppb.Epoch {
+	return getRow[grouppb.Epoch](v, epochTable.buildNumberKey(id, epoch))
+}
+
+// GetPosition returns the current epoch and the head of a group. head is zero for an unknown group.
+func (v *View) GetPosition(id ID) (epoch, head uint64) {
+	if group := v.readGroup(id); group != nil {
+		return group.Epoch, group.head
+	}
+	return 0, 0
+}
+
+// GetMember returns nil if user has never been in the group.
+func (v *View) GetMember(id ID, user string) *grouppb.Member {
+	return getRow[grouppb.Member](v, memberTable.buildNameKey(id, user))
+}
+
+// GetEntitledMember returns the row of a user who has a leaf or may rejoin.
+func (v *View) GetEntitledMember(id ID, user string) (*grouppb.Member, error) {
+	member := v.GetMember(id, user)
+	if member == nil || member.State == korvelv1.Membership_REMOVED {
+		return nil, NewNotMemberError(id, user)
+	}
+	return member, nil
+}
+
+// FindAttempt returns the sequence of the attempt if it started epoch, and otherwise zero.
+func (v *View) FindAttempt(id ID, epoch uint64, attemptHash []byte) uint64 {
+	if row := v.getEpochRow(id, epoch); row != nil && bytes.Equal(row.AttemptHash, attemptHash) {
+		return row.Sequence
+	}
+	return 0
+}
