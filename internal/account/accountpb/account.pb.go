@@ -110,7 +110,7 @@ type Account struct {
 	HeadSequence    uint64 `protobuf:"varint,7,opt,name=head_sequence,json=headSequence,proto3" json:"head_sequence,omitempty"`
 	TrimmedSequence uint64 `protobuf:"varint,8,opt,name=trimmed_sequence,json=trimmedSequence,proto3" json:"trimmed_sequence,omitempty"`
 	LogBytes        uint64 `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	// Counts the inner creations and commits.
+	// Rises with each inner creation and commit.
 	CredentialEpoch uint64 `protobuf:"varint,10,opt,name=credential_epoch,json=credentialEpoch,proto3" json:"credential_epoch,omitempty"`
 	// Those of the newest credential.
 	CredentialRevocationCount uint64 `protobuf:"varint,11,opt,name=credential_revocation_count,json=credentialRevocationCount,proto3" json:"credential_revocation_count,omitempty"`
@@ -1529,12 +1529,15 @@ func (x *ConfirmLeases) GetCursor() uint64 {
 	return 0
 }
 
+// RecordEviction states that every group with a leaf below revocation_count has the request.
 type RecordEviction struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	User            string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	RevocationCount uint64                 `protobuf:"varint,2,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The requests left no right to rejoin.
+	Deactivated   bool `protobuf:"varint,3,opt,name=deactivated,proto3" json:"deactivated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordEviction) Reset() {
@@ -1579,6 +1582,13 @@ func (x *RecordEviction) GetRevocationCount() uint64 {
 		return x.RevocationCount
 	}
 	return 0
+}
+
+func (x *RecordEviction) GetDeactivated() bool {
+	if x != nil {
+		return x.Deactivated
+	}
+	return false
 }
 
 type ExpireRows struct {
@@ -1806,10 +1816,11 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x03ref\x18\x01 \x01(\fR\x03ref\x12/\n" +
 	"\x03row\x18\x02 \x01(\v2\x1d.korvel.account.KeyPackageRowR\x03row\"'\n" +
 	"\rConfirmLeases\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"O\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"q\n" +
 	"\x0eRecordEviction\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12)\n" +
-	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\"\f\n" +
+	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12 \n" +
+	"\vdeactivated\x18\x03 \x01(\bR\vdeactivated\"\f\n" +
 	"\n" +
 	"ExpireRowsB2Z0korvel.example/korvel/internal/account/accountpbb\x06proto3"
 

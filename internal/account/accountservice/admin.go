@@ -1,0 +1,45 @@
+package accountservice
+
+import (
+	"context"
+
+	"korvel.example/korvel/internal/account"
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// The shard methods behind the help desk API. The caller has authenticated the administrator and
+// checked the user name.
+var (
+	FindUsers = servicepb.NewStub[korvelv1.FindUsersRequest, korvelv1.FindUsersResponse](servicepb.FirstServiceMethod)
+	// GetAccount returns an empty summary for an unknown user.
+	GetAccount        = servicepb.NewStub[korvelv1.GetAccountRequest, korvelv1.AccountSummary](servicepb.FirstServiceMethod + 1)
+	ReadAuditLog      = servicepb.NewStub[korvelv1.ReadAuditLogRequest, korvelv1.ReadAuditLogResponse](servicepb.FirstServiceMethod + 2)
+	DeactivateAccount = servicepb.NewStub[servicepb.Caller, korvelv1.Response](servicepb.FirstServiceMethod + 3)
+)
+
+func findUsers(reader shard.Reader, request *korvelv1.FindUsersRequest) (*korvelv1.FindUsersResponse, error) {
+	return &korvelv1.FindUsersResponse{Users: account.FindUsers(reader, request)}, nil
+}
+
+func getAccount(reader shard.Reader, request *korvelv1.GetAccountRequest) (*korvelv1.AccountSummary, error) {
+	summary, err := account.SummarizeAccount(reader, request.User)
+	if korvelv1.GetErrorCode(err) == korvelv1.Error_NOT_FOUND {
+		return &korvelv1.AccountSummary{}, nil
+	}
+	return summary, err
+}
+
+func readAuditLog(reader shard.Reader, request *korvelv1.ReadAuditLogRequest) (*korvelv1.ReadAuditLogResponse, error) {
+	return &korvelv1.ReadAuditLogResponse{Entries: account.ReadAuditLog(reader, request)}, nil
+}
+
+func (s *service) deactivateAccount(ctx context.Context, caller *servicepb.Caller) (*korvelv1.Response, error) {
+	result, err := s.proposeCommand(ctx, &accountpb.Command{Caller: caller, Body: &accountpb.Command_Deactivate{Deactivate: &accountpb.Deactivate{}}})
+	if result != nil && err != nil {
+		return servicepb.NewErrorResponse(err), nil
+	}
+	return &korvelv1.Response{}, err
+}

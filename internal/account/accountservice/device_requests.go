@@ -1,0 +1,144 @@
+package accountservice
+
+import (
+	"errors"
+	"time"
+
+	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/account"
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// verifySignIn checks that the token is the caller's and binds action, deviceKey and the
+// revocation count, which Apply compares with the account's.
+func (c deviceCall) verifySignIn(signIn *korvelv1.SignIn, action korvelv1.SignIn_Action, deviceKey []byte) error {
+	identity, err := c.config.SignIn.VerifyToken(c.ctx, signIn.GetIdToken())
+	switch {
+	case errors.Is(err, signin.ErrProviderUnavailable):
+		return &korvelv1.Error{Code: korvelv1.Error_UNAVAILABLE, Message: err.Error(), RetryAfterMs: 1000}
+	case err != nil:
+		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "sign_in: %v", err)
+	case identity.User != c.caller.User:
+		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "sign_in has the token of user %q, expected %q", identity.User, c.caller.User)
+	case identity.Nonce != korvelv1.ComputeSignInNonce(action, deviceKey, signIn.GetRevocationCount(), signIn.GetSalt()):
+		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "sign_in has a token whose nonce does not bind action %s on device %x", action, deviceKey)
+	}
+	return nil
+}
+
+func (c deviceCall) readInnerSnapshot() (*account.InnerSnapshot, error) {
+	return readThrough(c.replica.View, func(reader shard.Reader) (*account.InnerSnapshot, error) {
+		return account.ReadInnerSnapshot(reader, c.caller), nil
+	})
+}
+
+// appendRecord proposes command and replies with its record.
+func (c deviceCall) appendRecord(command *accountpb.Command) (*korvelv1.Response, error) {
+	result, err := c.proposeAsCaller(command)
+	if err != nil {
+		return nil, err
+	}
+	return c.readReceipt(result)
+}
+
+func (c deviceCall) readReceipt(result *account.Result) (*korvelv1.Response, error) {
+	response, err := readThrough(c.replica.View, func(reader shard.Reader) (*korvelv1.Response, error) {
+		response := newUpdateResponse(account.BuildReceipt(reader, c.caller.User, result.Sequence, time.Now().UnixMilli()))
+		response.Generations = result.Generations
+		return response, nil
+	})
+	if err != nil {
+		return nil, korvelv1.Errorf(korvelv1.Error_OUTCOME_UNKNOWN, "read the result of an applied request: %v", err)
+	}
+	return response, nil
+}
+
+func (c deviceCall) enrolDevice(request *korvelv1.EnrolRequest) (*korvelv1.Response, error) {
+	action := korvelv1.SignIn_ENROL
+	if request.Recover {
+		action = korvelv1.SignIn_RECOVER
+	}
+	if err := c.verifySignIn(request.SignIn, action, c.caller.DeviceKey); err != nil {
+		return nil, err
+	}
+	snapshot, err := c.readInnerSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	command, err := c.admitter.AdmitEnrol(snapshot, request)
+	if err != nil {
+		return nil, err
+	}
+	return c.appendRecord(&accountpb.Command{Body: &accountpb.Command_Enrol{Enrol: command}})
+}
+
+func (c deviceCall) requestLink(request *korvelv1.RequestLinkRequest) (*korvelv1.Response, error) {
+	if err := c.verifySignIn(request.SignIn, korvelv1.SignIn_LINK, c.caller.DeviceKey); err != nil {
+		return nil, err
+	}
+	command, err := account.AdmitLinkRequest(c.caller.DeviceKey, request)
+	if err == nil {
+		_, err = c.proposeAsCaller(&accountpb.Command{Body: &accountpb.Command_RequestLink{RequestLink: command}})
+	}
+	return &korvelv1.Response{}, err
+}
+
+func (c deviceCall) commitInner(request *korvelv1.InnerCommitRequest) (*korvelv1.Response, error) {
+	// The barrier keeps a deposed leader from refusing a valid commit for good.
+	snapshot, err := readAuthorized(c, func(reader shard.Reader, _ *accountpb.Account) (*account.InnerSnapshot, error) {
+		return account.ReadInnerSnapshot(reader, c.caller), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	transition, err := c.admitter.AdmitInnerCommit(snapshot, request, nil)
+	if err != nil {
+		return nil, err
+	}
+	return c.appendRecord(&accountpb.Command{Body: &accountpb.Command_InnerCommit{InnerCommit: transition}})
+}
+
+func (c deviceCall) appendInnerMessage(request *korvelv1.InnerMessageRequest) (*korvelv1.Response, error) {
+	err := account.CheckInnerMessage(request)
+	if err == nil {
+		_, err = c.proposeAsCaller(&accountpb.Command{Body: &accountpb.Command_InnerMessage{InnerMessage: request}})
+	}
+	return &korvelv1.Response{}, err
+}
+
+func (c deviceCall) revokeDevice(request *korvelv1.RevokeRequest) (*korvelv1.Response, error) {
+	if _, err := credential.ParseDeviceID(request.DeviceKey); err != nil {
+		return nil, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "device_key: %v", err)
+	}
+	if account.NeedsSignIn(c.caller, request.DeviceKey) {
+		if err := c.verifySignIn(request.SignIn, korvelv1.SignIn_REVOKE, request.DeviceKey); err != nil {
+			return nil, err
+		}
+	}
+	command := &accountpb.Revoke{SignInRevocationCount: request.SignIn.GetRevocationCount(), DeviceKey: request.DeviceKey}
+	if request.InnerCommit != nil {
+		snapshot, err := c.readInnerSnapshot()
+		if err != nil {
+			return nil, err
+		}
+		// A refused commit must not delay the revocation. Submitted alone, it reports the cause.
+		if transition, err := c.admitter.AdmitInnerCommit(snapshot, request.InnerCommit, request.DeviceKey); err == nil {
+			command.InnerCommit = transition
+		}
+	}
+	result, err := c.proposeAsCaller(&accountpb.Command{Body: &accountpb.Command_Revoke{Revoke: command}})
+	if err != nil {
+		return nil, err
+	}
+	if request.Sync != nil {
+		// This fails if the caller itself is now revoked, which then gets only the receipt.
+		if response, err := c.readUpdate(request.Sync); err == nil {
+			response.Generations = result.Generations
+			return response, nil
+		}
+	}
+	return c.readReceipt(result)
+}

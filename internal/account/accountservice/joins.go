@@ -1,0 +1,107 @@
+package accountservice
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"korvel.example/korvel/internal/account"
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+)
+
+const (
+	maxItemsPerGroupCall = 256
+	maxIntentsPerSweep   = 16384
+)
+
+func (s *service) prepareJoins(ctx context.Context, request *servicepb.PrepareJoinRequest) (*servicepb.PrepareJoinResponse, error) {
+	command := &accountpb.Command{Body: &accountpb.Command_PrepareJoin{PrepareJoin: request}}
+	result, err := s.proposeCommand(ctx, command)
+	if result != nil && len(result.BlockingAttempts) > 0 {
+		// Usually a commit lost its epoch and is retried before the group has reported that.
+		if err := s.resolveAttempts(ctx, result.BlockingAttempts); err != nil {
+			return &servicepb.PrepareJoinResponse{Error: servicepb.ConvertError(err)}, nil
+		}
+		result, err = s.proposeCommand(ctx, command)
+	}
+	if result == nil {
+		return nil, err
+	}
+	return &servicepb.PrepareJoinResponse{Error: servicepb.ConvertError(err)}, nil
+}
+
+func (s *service) applyReports(ctx context.Context, reports *servicepb.MembershipReports) (*servicepb.Empty, error) {
+	_, err := s.proposeCommand(ctx, &accountpb.Command{Body: &accountpb.Command_Reports{Reports: reports}})
+	return &servicepb.Empty{}, err
+}
+
+// callGroupShards partitions items by group shard and calls the shards concurrently, so that an
+// unavailable shard delays no other. It returns the first error.
+func callGroupShards[T interface{ GetGroupId() []byte }](layout shard.Layout, items []T, call func(shard.ID, []T) error) error {
+	itemsByShard := map[shard.ID][]T{}
+	for _, item := range items {
+		id := servicepb.LocateGroup(layout, item.GetGroupId())
+		itemsByShard[id] = append(itemsByShard[id], item)
+	}
+	var calls errgroup.Group
+	for id, shardItems := range itemsByShard {
+		calls.Go(func() error {
+			for batch := range slices.Chunk(shardItems, maxItemsPerGroupCall) {
+				if err := call(id, batch); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+// resolveAttempts has each group report its attempts as applied or bar them, and closes the intents.
+func (s *service) resolveAttempts(ctx context.Context, attempts []*servicepb.JoinAttempt) error {
+	return callGroupShards(s.router.Layout(), attempts, func(id shard.ID, batch []*servicepb.JoinAttempt) error {
+		reports, err := servicepb.ResolveJoins.Call(ctx, s.router, id, &servicepb.ResolveJoinRequest{Attempts: batch})
+		if err == nil {
+			_, err = s.applyReports(ctx, reports)
+		}
+		return err
+	})
+}
+
+// runSweeps resolves the intents that two consecutive sweeps find open, and deletes expired rows.
+func (s *service) runSweeps(ctx context.Context) {
+	var previous map[string]*servicepb.JoinAttempt
+	for sleepFor(ctx, s.config.SweepInterval) {
+		current, err := readThrough(s.replica.ViewSnapshot, func(reader shard.Reader) (map[string]*servicepb.JoinAttempt, error) {
+			return account.ListShardIntents(reader, maxIntentsPerSweep), nil
+		})
+		s.logFailure(ctx, "list intents", err)
+		var abandoned []*servicepb.JoinAttempt
+		for key, attempt := range current {
+			if previous[key] != nil {
+				abandoned = append(abandoned, attempt)
+			}
+		}
+		previous = current
+		s.logFailure(ctx, "resolve abandoned intents", s.resolveAttempts(ctx, abandoned))
+		s.logFailure(ctx, "expire rows", s.expireRows(ctx))
+	}
+}
+
+func (s *service) expireRows(ctx context.Context) error {
+	for {
+		found, err := readThrough(s.replica.ViewSnapshot, func(reader shard.Reader) (bool, error) {
+			return account.HasExpiredRows(reader, time.Now().UnixMilli()), nil
+		})
+		if err != nil || !found {
+			return err
+		}
+		if _, err := s.proposeCommand(ctx, &accountpb.Command{Body: &accountpb.Command_ExpireRows{ExpireRows: &accountpb.ExpireRows{}}}); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package accountservice
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/internal/account"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	// publishInterval is the minimum time between two rounds of pushes. The first change after an
+	// idle period is pushed immediately.
+	publishInterval = 5 * time.Millisecond
+	maxPushBytes    = 128 << 10
+)
+
+// publisher merges the changes of each account into one push per round.
+type publisher struct {
+	*service
+	changed notifier
+
+	mutex   sync.Mutex
+	changes map[string]account.Change
+}
+
+func newPublisher(s *service) *publisher {
+	return &publisher{service: s, changed: newNotifier(), changes: map[string]account.Change{}}
+}
+
+func (p *publisher) enqueueChange(change *account.Change) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	merged, found := p.changes[change.User]
+	if !found {
+		merged = *change
+	}
+	merged.Account = change.Account
+	p.changes[change.User] = merged
+	p.changed.notify()
+}
+
+func (p *publisher) takeChanges() map[string]account.Change {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	changes := p.changes
+	p.changes = map[string]account.Change{}
+	return changes
+}
+
+func (p *publisher) publishChanges(ctx context.Context) {
+	for sleepFor(ctx, publishInterval) {
+		p.changed.waitWithTimeout(ctx, time.Hour)
+		for _, change := range p.takeChanges() {
+			if p.config.IsOnline(p.replica.ShardID(), change.User) {
+				p.logFailure(ctx, "publish update", p.publishChange(change))
+			} else {
+				p.wakeDevices(change.User, change.Account, WakeAccountChanged)
+			}
+		}
+	}
+}
+
+func (p *publisher) publishChange(change account.Change) error {
+	cursors := &korvelv1.SyncAccountRequest{AfterSequence: change.PreviousSequence, AfterMembershipVersion: change.PreviousMembershipVersion}
+	update, err := readThrough(p.replica.View, func(reader shard.Reader) (*korvelv1.AccountUpdate, error) {
+		return account.BuildUpdate(reader, change.User, cursors, maxPushBytes, time.Now().UnixMilli()), nil
+	})
+	if err != nil {
+		return err
+	}
+	// Only the last record can exceed the limit. Devices fetch it.
+	if last := len(update.Records) - 1; last >= 0 && len(update.Records[last].Body) > maxPushBytes {
+		update.Records, update.HasMore = update.Records[:last], true
+	}
+	p.config.PublishUpdate(p.replica.ShardID(), change.User, update)
+	return nil
+}

@@ -1,0 +1,177 @@
+package accountservice
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/internal/account"
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// wakeInterval is the period at which siblings are woken again until eviction starts.
+const wakeInterval = time.Minute
+
+// reconciler runs one worker for each account with a revocation that is not done.
+type reconciler struct {
+	*service
+	goroutines sync.WaitGroup
+
+	mutex   sync.Mutex
+	workers map[string]*revocationWorker
+}
+
+func newReconciler(s *service) *reconciler {
+	return &reconciler{service: s, workers: map[string]*revocationWorker{}}
+}
+
+// runWorkers resumes the revocations of earlier terms, and returns once ctx and all workers have ended.
+func (r *reconciler) runWorkers(ctx context.Context) {
+	for {
+		users, err := readThrough(r.replica.ViewSnapshot, func(reader shard.Reader) ([]string, error) {
+			return account.FindUsers(reader, &korvelv1.FindUsersRequest{PendingOnly: true}), nil
+		})
+		for _, user := range users {
+			r.observeAccount(ctx, user, true)
+		}
+		if r.logFailure(ctx, "list pending revocations", err); err == nil || !sleepFor(ctx, time.Second) {
+			break
+		}
+	}
+	<-ctx.Done()
+	r.mutex.Lock() // After this critical section, observeAccount starts no worker.
+	r.workers = nil
+	r.mutex.Unlock()
+	r.goroutines.Wait()
+}
+
+func (r *reconciler) observeAccount(ctx context.Context, user string, isPending bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if worker := r.workers[user]; worker != nil {
+		worker.changed.notify()
+	} else if isPending && ctx.Err() == nil {
+		worker = &revocationWorker{service: r.service, user: user, changed: newNotifier(), evictionTimes: map[uint64]time.Time{}}
+		r.workers[user] = worker
+		r.goroutines.Go(func() { r.runWorker(ctx, worker) })
+	}
+}
+
+func (r *reconciler) runWorker(ctx context.Context, worker *revocationWorker) {
+	defer r.config.Metrics.removeWorker(worker)
+	backoff := retryInterval
+	for ctx.Err() == nil {
+		isPending, timeout, err := worker.reconcileAccount(ctx)
+		if err != nil {
+			r.logFailure(ctx, "reconcile revocation", err)
+			timeout, backoff = backoff, min(2*backoff, time.Second)
+		} else if !isPending && r.removeIdleWorker(worker) {
+			return
+		}
+		worker.changed.waitWithTimeout(ctx, timeout)
+	}
+}
+
+// removeIdleWorker fails if the account has changed since the worker last waited.
+func (r *reconciler) removeIdleWorker(worker *revocationWorker) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(worker.changed) > 0 {
+		return false
+	}
+	delete(r.workers, worker.user)
+	return true
+}
+
+// revocationWorker does the service's part of one account's revocations. It derives its work from
+// the stored state, so a new leader continues it.
+type revocationWorker struct {
+	*service
+	user    string
+	changed notifier
+	// evictionTimes is indexed by revocation count. It uses the monotonic clock.
+	evictionTimes map[uint64]time.Time
+	wokenCount    uint64
+	wokenTime     time.Time
+}
+
+// reconcileAccount does the work that is due and returns the time until more can be due.
+func (w *revocationWorker) reconcileAccount(ctx context.Context) (isPending bool, timeout time.Duration, err error) {
+	state, err := readThrough(w.replica.View, func(reader shard.Reader) (*accountpb.Account, error) { return account.GetAccount(reader, w.user), nil })
+	if err != nil || !account.IsPending(state) {
+		return false, 0, err
+	}
+	w.config.Metrics.observeWorker(w, state.Revocations)
+	if state.RevocationCount > w.wokenCount || state.EvictionCount < state.RevocationCount && time.Since(w.wokenTime) >= wakeInterval {
+		w.wokenCount, w.wokenTime = state.RevocationCount, time.Now()
+		w.wakeDevices(w.user, state, WakeRevocation)
+	}
+	if account.CountBelow(state.Intents, state.RevocationCount) > 0 {
+		err = w.resolveStaleIntents(ctx, state.RevocationCount)
+	}
+	dueCount, timeout := w.findDueEviction(state)
+	if dueCount > state.EvictionCount {
+		err = errors.Join(err, w.evictStaleLeaves(ctx, state, dueCount))
+	}
+	return true, timeout, err
+}
+
+func (w *revocationWorker) resolveStaleIntents(ctx context.Context, revocationCount uint64) error {
+	attempts, err := readThrough(w.replica.ViewSnapshot, func(reader shard.Reader) ([]*servicepb.JoinAttempt, error) {
+		return account.ListIntents(reader, w.user, revocationCount), nil
+	})
+	if err != nil {
+		return err
+	}
+	return w.resolveAttempts(ctx, attempts)
+}
+
+// findDueEviction returns the highest count of a revocation whose eviction delay has elapsed. The
+// wall clock is read once per revocation and term, so a jump cannot extend the delay without bound.
+func (w *revocationWorker) findDueEviction(state *accountpb.Account) (dueCount uint64, timeout time.Duration) {
+	now, timeout := time.Now(), wakeInterval
+	for _, status := range state.Revocations {
+		evictionTime, found := w.evictionTimes[status.RevocationCount]
+		if !found {
+			evictionTime = now.Add(w.config.EvictionDelay - max(0, now.Sub(time.UnixMilli(status.ReportedUnixMs))))
+			w.evictionTimes[status.RevocationCount] = evictionTime
+		}
+		if status.PendingCount == 0 {
+			continue
+		}
+		if state.Deactivated || !now.Before(evictionTime) {
+			dueCount = status.RevocationCount
+		} else {
+			timeout = min(timeout, evictionTime.Sub(now))
+		}
+	}
+	return dueCount, timeout
+}
+
+func (w *revocationWorker) evictStaleLeaves(ctx context.Context, state *accountpb.Account, revocationCount uint64) error {
+	stale, err := readThrough(w.replica.ViewSnapshot, func(reader shard.Reader) ([]*korvelv1.Membership, error) {
+		return account.ListStaleLeaves(reader, w.user, revocationCount), nil
+	})
+	if err != nil {
+		return err
+	}
+	err = callGroupShards(w.router.Layout(), stale, func(id shard.ID, batch []*korvelv1.Membership) error {
+		request := &servicepb.EvictRequest{User: w.user, RevocationCount: revocationCount, MayRejoin: !state.Deactivated}
+		for _, membership := range batch {
+			request.GroupIds = append(request.GroupIds, membership.GroupId)
+		}
+		_, err := servicepb.Evict.Call(ctx, w.router, id, request)
+		return err
+	})
+	// An open intent may still become a stale leaf. Closing it wakes this worker again.
+	if err != nil || account.CountBelow(state.Intents, revocationCount) > 0 {
+		return err
+	}
+	eviction := &accountpb.RecordEviction{User: w.user, RevocationCount: revocationCount, Deactivated: state.Deactivated}
+	_, err = w.proposeCommand(ctx, &accountpb.Command{Body: &accountpb.Command_RecordEviction{RecordEviction: eviction}})
+	return err
+}

@@ -1,0 +1,156 @@
+package accountservice
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"korvel.example/korvel/internal/account"
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	maxSyncBytes     = 2 << 20
+	linkWaitTimeout  = 2 * time.Second
+	linkPollInterval = 10 * time.Millisecond
+)
+
+// deviceCall is one request of one caller.
+type deviceCall struct {
+	*service
+	ctx    context.Context
+	caller *servicepb.Caller
+}
+
+// serveDevice returns a refusal as a Response, and an error of the shard as an error.
+func (s *service) serveDevice(ctx context.Context, request *servicepb.DeviceRequest) (*korvelv1.Response, error) {
+	response, err := deviceCall{s, ctx, request.Caller}.dispatchRequest(request.Request)
+	if refusal, isRefusal := errors.AsType[*korvelv1.Error](err); isRefusal {
+		return servicepb.NewErrorResponse(refusal), nil
+	}
+	return response, err
+}
+
+func (c deviceCall) dispatchRequest(request *korvelv1.Request) (*korvelv1.Response, error) {
+	if err := account.CheckUser(c.caller.GetUser()); err != nil {
+		return nil, err
+	}
+	switch body := request.GetBody().(type) {
+	case *korvelv1.Request_Enrol:
+		return c.enrolDevice(body.Enrol)
+	case *korvelv1.Request_RequestLink:
+		return c.requestLink(body.RequestLink)
+	case *korvelv1.Request_GetLink:
+		return c.getLink()
+	case *korvelv1.Request_InnerCommit:
+		return c.commitInner(body.InnerCommit)
+	case *korvelv1.Request_InnerMessage:
+		return c.appendInnerMessage(body.InnerMessage)
+	case *korvelv1.Request_GetInnerGroup:
+		return c.getInnerGroup()
+	case *korvelv1.Request_SyncAccount:
+		return c.syncAccount(body.SyncAccount)
+	case *korvelv1.Request_Revoke:
+		return c.revokeDevice(body.Revoke)
+	case *korvelv1.Request_GetRevocation:
+		return c.getRevocation(body.GetRevocation)
+	case *korvelv1.Request_ListDevices:
+		return c.listDevices()
+	case *korvelv1.Request_ReserveGenerations:
+		return c.reserveGenerations(body.ReserveGenerations)
+	case *korvelv1.Request_UploadKeyPackages:
+		return c.uploadKeyPackages(body.UploadKeyPackages)
+	case *korvelv1.Request_ClaimKeyPackage:
+		return c.claimKeyPackage(body.ClaimKeyPackage)
+	case *korvelv1.Request_CountKeyPackages:
+		return c.countKeyPackages()
+	}
+	return nil, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "request body %T is not an account request", request.GetBody())
+}
+
+func (c deviceCall) proposeAsCaller(command *accountpb.Command) (*account.Result, error) {
+	command.Caller = c.caller
+	return c.proposeCommand(c.ctx, command)
+}
+
+// readAuthorized runs a linearizable read if the caller may read the account.
+func readAuthorized[T any](c deviceCall, read func(shard.Reader, *accountpb.Account) (T, error)) (T, error) {
+	return readLinearizably(c.ctx, c.service, func(reader shard.Reader) (value T, err error) {
+		state, err := account.AuthorizeCaller(reader, c.caller)
+		if err != nil {
+			return value, err
+		}
+		return read(reader, state)
+	})
+}
+
+func (c deviceCall) syncAccount(cursors *korvelv1.SyncAccountRequest) (*korvelv1.Response, error) {
+	if err := c.replica.ReadBarrier(c.ctx); err != nil {
+		return nil, err
+	}
+	return c.readUpdate(cursors)
+}
+
+func (c deviceCall) readUpdate(cursors *korvelv1.SyncAccountRequest) (*korvelv1.Response, error) {
+	return readThrough(c.replica.View, func(reader shard.Reader) (*korvelv1.Response, error) {
+		if _, err := account.AuthorizeCaller(reader, c.caller); err != nil {
+			return nil, err
+		}
+		return newUpdateResponse(account.BuildUpdate(reader, c.caller.User, cursors, maxSyncBytes, time.Now().UnixMilli())), nil
+	})
+}
+
+func newUpdateResponse(update *korvelv1.AccountUpdate) *korvelv1.Response {
+	return &korvelv1.Response{Body: &korvelv1.Response_Account{Account: update}}
+}
+
+func (c deviceCall) getLink() (*korvelv1.Response, error) {
+	read := func(reader shard.Reader) (*korvelv1.GetLinkResponse, error) { return account.GetLink(reader, c.caller) }
+	ctx, cancel := context.WithTimeout(c.ctx, linkWaitTimeout)
+	defer cancel()
+	link, err := readLinearizably(c.ctx, c.service, read)
+	for korvelv1.GetErrorCode(err) == korvelv1.Error_NOT_FOUND && sleepFor(ctx, linkPollInterval) {
+		link, err = readThrough(c.replica.View, read)
+	}
+	return &korvelv1.Response{Body: &korvelv1.Response_Link{Link: link}}, err
+}
+
+func (c deviceCall) getInnerGroup() (*korvelv1.Response, error) {
+	return readAuthorized(c, func(reader shard.Reader, state *accountpb.Account) (*korvelv1.Response, error) {
+		group, err := account.ExportInnerGroup(account.GetInnerGroup(reader, c.caller.User))
+		if err != nil {
+			return nil, err
+		}
+		group.HeadSequence = state.HeadSequence
+		return &korvelv1.Response{Body: &korvelv1.Response_GroupInfo{GroupInfo: group}}, nil
+	})
+}
+
+func (c deviceCall) getRevocation(request *korvelv1.GetRevocationRequest) (*korvelv1.Response, error) {
+	isOnline := c.config.IsOnline(c.replica.ShardID(), c.caller.User)
+	return readAuthorized(c, func(reader shard.Reader, _ *accountpb.Account) (*korvelv1.Response, error) {
+		status, err := account.GetRevocation(reader, c.caller.User, request, isOnline)
+		return &korvelv1.Response{Body: &korvelv1.Response_Revocation{Revocation: status}}, err
+	})
+}
+
+func (c deviceCall) listDevices() (*korvelv1.Response, error) {
+	return readAuthorized(c, func(reader shard.Reader, state *accountpb.Account) (*korvelv1.Response, error) {
+		list := &korvelv1.ListDevicesResponse{Devices: account.ListDevices(reader, c.caller.User), RevocationCount: state.RevocationCount, Deactivated: state.Deactivated}
+		return &korvelv1.Response{Body: &korvelv1.Response_Devices{Devices: list}}, nil
+	})
+}
+
+func (c deviceCall) reserveGenerations(request *korvelv1.ReserveGenerationsRequest) (*korvelv1.Response, error) {
+	if err := account.CheckReservation(request); err != nil {
+		return nil, err
+	}
+	result, err := c.proposeAsCaller(&accountpb.Command{Body: &accountpb.Command_ReserveGenerations{ReserveGenerations: request}})
+	if err != nil {
+		return nil, err
+	}
+	return &korvelv1.Response{Body: &korvelv1.Response_GenerationRange{GenerationRange: result.Generations[0]}}, nil
+}

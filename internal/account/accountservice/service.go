@@ -1,0 +1,239 @@
+// Package accountservice runs the account state machine on a shard. On the leader it serves
+// requests, grants leases, pushes updates and drives revocations to completion.
+package accountservice
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/internal/account"
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// Defaults of Config.
+const (
+	DefaultLeaseTerm     = 2 * time.Second
+	DefaultEvictionDelay = 10 * time.Minute
+	DefaultSweepInterval = 10 * time.Second
+)
+
+// TokenVerifier is implemented by *signin.Verifier.
+type TokenVerifier interface {
+	VerifyToken(ctx context.Context, rawToken string) (*signin.Identity, error)
+}
+
+// Config is shared by all account shards of a node. Issuer, KeySet and SignIn are required. The
+// callbacks must not block.
+type Config struct {
+	Issuer account.CredentialIssuer
+	KeySet account.CredentialVerifier
+	SignIn TokenVerifier
+	// PublishUpdate receives the changes of an account, coalesced and in order, on the leader.
+	PublishUpdate func(id shard.ID, user string, update *korvelv1.AccountUpdate)
+	// IsOnline reports whether any gateway has a session of user. The default is always true.
+	IsOnline func(id shard.ID, user string) bool
+	// WakeDevices is the hook for a mobile push service.
+	WakeDevices func(Wake)
+	// LeaseTerm must be equal on all nodes, because a new leader waits for its predecessor's leases.
+	LeaseTerm time.Duration
+	// EvictionDelay is the time from a revocation until the service proposes removing stale leaves.
+	EvictionDelay time.Duration
+	// SweepInterval is the period at which abandoned intents are resolved and expired rows deleted.
+	SweepInterval time.Duration
+	Metrics       *Metrics
+	Logger        *slog.Logger
+}
+
+// NewFactory returns the factory of account shards.
+func NewFactory(config Config) shard.ServiceFactory {
+	config.LeaseTerm = cmp.Or(config.LeaseTerm, DefaultLeaseTerm)
+	config.EvictionDelay = cmp.Or(config.EvictionDelay, DefaultEvictionDelay)
+	config.SweepInterval = cmp.Or(config.SweepInterval, DefaultSweepInterval)
+	config.Metrics = cmp.Or(config.Metrics, NewMetrics())
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.PublishUpdate == nil {
+		config.PublishUpdate = func(shard.ID, string, *korvelv1.AccountUpdate) {}
+	}
+	if config.IsOnline == nil {
+		config.IsOnline = func(shard.ID, string) bool { return true }
+	}
+	if config.WakeDevices == nil {
+		config.WakeDevices = func(Wake) {}
+	}
+	admitter, claims := &account.Admitter{Issuer: config.Issuer, KeySet: config.KeySet}, newClaimLimiter()
+	return func(replica shard.Replica, router shard.Router) shard.Service {
+		return &service{config: config, admitter: admitter, claims: claims, replica: replica, router: router}
+	}
+}
+
+type service struct {
+	config   Config
+	admitter *account.Admitter
+	claims   *claimLimiter
+	replica  shard.Replica
+	router   shard.Router
+
+	mutex  sync.Mutex
+	leader *leader
+}
+
+// leader is the soft state of one leadership term.
+type leader struct {
+	ctx        context.Context
+	leases     *leaseTable
+	publisher  *publisher
+	reconciler *reconciler
+}
+
+// getLeader returns the state of the term whose context is ctx, or nil if that term has ended.
+func (s *service) getLeader(ctx context.Context) *leader {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if ctx == nil || ctx.Err() != nil {
+		return nil
+	}
+	if s.leader == nil || s.leader.ctx != ctx {
+		s.leader = &leader{ctx, newLeaseTable(s), newPublisher(s), newReconciler(s)}
+	}
+	return s.leader
+}
+
+func (s *service) Apply(store shard.Store, command []byte) any {
+	return account.ApplyEncoded(store, command)
+}
+
+func (s *service) ResetCaches() {}
+
+func (s *service) ObserveApplied(results []any) {
+	leader := s.getLeader(s.replica.LeaderContext())
+	if leader == nil {
+		return
+	}
+	for _, result := range results {
+		for _, change := range result.(*account.Result).Changes {
+			if change.HasRevocation {
+				leader.leases.changed.notify()
+			}
+			if change.IsVisible {
+				leader.publisher.enqueueChange(change)
+			}
+			if len(change.Account.Revocations) > 0 {
+				leader.reconciler.observeAccount(leader.ctx, change.User, account.IsPending(change.Account))
+			}
+		}
+	}
+}
+
+func (s *service) RunLeader(ctx context.Context) {
+	leader := s.getLeader(ctx)
+	if leader == nil {
+		return
+	}
+	var loops sync.WaitGroup
+	loops.Go(func() { leader.leases.confirmRevocations(ctx) })
+	loops.Go(func() { leader.publisher.publishChanges(ctx) })
+	loops.Go(func() { leader.reconciler.runWorkers(ctx) })
+	loops.Go(func() { s.runSweeps(ctx) })
+	loops.Wait()
+}
+
+func (s *service) HandleRequest(request shard.Request) {
+	switch request.Method {
+	case servicepb.MethodDeviceRequest:
+		servicepb.ServeDevice.ServeInGoroutine(request, s.serveDevice)
+	case servicepb.MethodGetDeviceState:
+		servicepb.GetDeviceState.ServeInGoroutine(request, s.getDeviceState)
+	case servicepb.MethodGetHeads:
+		servicepb.GetHeads.ServeInGoroutine(request, newSnapshotHandler(s, getHeads))
+	case servicepb.MethodRenewLease:
+		s.serveLease(request)
+	case servicepb.MethodPrepareJoin:
+		servicepb.PrepareJoins.ServeInGoroutine(request, s.prepareJoins)
+	case servicepb.MethodReportMemberships:
+		servicepb.ReportMemberships.ServeInGoroutine(request, s.applyReports)
+	case FindUsers.Method:
+		FindUsers.ServeInGoroutine(request, newSnapshotHandler(s, findUsers))
+	case GetAccount.Method:
+		GetAccount.ServeInGoroutine(request, newSnapshotHandler(s, getAccount))
+	case ReadAuditLog.Method:
+		ReadAuditLog.ServeInGoroutine(request, newSnapshotHandler(s, readAuditLog))
+	case DeactivateAccount.Method:
+		DeactivateAccount.ServeInGoroutine(request, s.deactivateAccount)
+	default:
+		request.Reply(nil, fmt.Errorf("account shard has no method %d", request.Method))
+	}
+}
+
+// proposeCommand replicates command. With a refusal, it returns both the result and its error.
+func (s *service) proposeCommand(ctx context.Context, command *accountpb.Command) (*account.Result, error) {
+	command.FormatVersion, command.UnixMs = account.FormatVersion, time.Now().UnixMilli()
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := s.replica.Propose(ctx, encoded)
+	if err != nil {
+		return nil, err
+	}
+	result := outcome.(*account.Result)
+	return result, result.Err
+}
+
+// readThrough returns the result of read within view, which is Replica.View or ViewSnapshot.
+func readThrough[T any](view func(func(shard.Reader) error) error, read func(shard.Reader) (T, error)) (value T, err error) {
+	err = view(func(reader shard.Reader) (err error) {
+		value, err = read(reader)
+		return err
+	})
+	return value, err
+}
+
+// readLinearizably runs a short read that observes every command acknowledged before the call.
+func readLinearizably[T any](ctx context.Context, s *service, read func(shard.Reader) (T, error)) (value T, err error) {
+	if err := s.replica.ReadBarrier(ctx); err != nil {
+		return value, err
+	}
+	return readThrough(s.replica.View, read)
+}
+
+// newSnapshotHandler serves a linearizable read that may take long, without blocking Apply.
+func newSnapshotHandler[In, Out any](s *service, read func(shard.Reader, *In) (*Out, error)) func(context.Context, *In) (*Out, error) {
+	return func(ctx context.Context, input *In) (*Out, error) {
+		if err := s.replica.ReadBarrier(ctx); err != nil {
+			return nil, err
+		}
+		return readThrough(s.replica.ViewSnapshot, func(reader shard.Reader) (*Out, error) { return read(reader, input) })
+	}
+}
+
+func (s *service) getDeviceState(ctx context.Context, caller *servicepb.Caller) (*servicepb.DeviceState, error) {
+	if err := account.CheckUser(caller.User); err != nil {
+		return &servicepb.DeviceState{Error: servicepb.ConvertError(err)}, nil
+	}
+	return readLinearizably(ctx, s, func(reader shard.Reader) (*servicepb.DeviceState, error) {
+		return account.GetDeviceState(reader, caller), nil
+	})
+}
+
+func getHeads(reader shard.Reader, request *servicepb.HeadsRequest) (*servicepb.HeadsResponse, error) {
+	response, unixMs := &servicepb.HeadsResponse{}, time.Now().UnixMilli()
+	for _, topic := range request.Topics {
+		response.Accounts = append(response.Accounts, account.BuildHead(account.GetAccount(reader, string(topic.Key)), unixMs))
+	}
+	return response, nil
+}
+
+// logFailure logs the failure of a background step that will be retried.
+func (s *service) logFailure(ctx context.Context, step string, err error) {
+	if err != nil && ctx.Err() == nil {
+		s.config.Logger.Warn("account background step failed", "shard", s.replica.ShardID().String(), "step", step, "error", err)
+	}
+}

@@ -1,0 +1,168 @@
+package account
+
+import (
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// Result is the outcome of one command.
+type Result struct {
+	// Err is a *korvelv1.Error if the command was refused. It then wrote nothing.
+	Err error
+	// Sequence is that of the command's record, also for a retry.
+	Sequence uint64
+	// Generations holds the ranges that this application of the command reserved.
+	Generations []*korvelv1.GenerationRange
+	Claim       *korvelv1.ClaimKeyPackageResponse
+	// BlockingAttempts are the open intents because of which joins were refused. Resolving them
+	// may release the KeyPackages.
+	BlockingAttempts []*servicepb.JoinAttempt
+	Changes          []*Change
+}
+
+// Change describes the effect of a command on one account.
+type Change struct {
+	User    string
+	Account *accountpb.Account
+	// The account's cursors before the command.
+	PreviousSequence, PreviousMembershipVersion uint64
+	// IsVisible is true if the account's AccountUpdate changed.
+	IsVisible bool
+	// HasRevocation is true if the command revoked a device.
+	HasRevocation bool
+}
+
+// transaction is the application of one command. Every operation makes all its checks before its
+// first write.
+type transaction struct {
+	store  shard.Store
+	unixMs int64
+	caller *servicepb.Caller
+	result Result
+
+	editors      map[string]*editor
+	editorsOrder []*editor
+	shardState   *accountpb.ShardState
+}
+
+// editor modifies one account within a transaction.
+type editor struct {
+	*transaction
+	*accountpb.Account
+	user       string
+	change     Change
+	isModified bool
+	wasPending bool
+}
+
+// Apply executes command. Its writes and its result depend only on store and command.
+func Apply(store shard.Store, command *accountpb.Command) *Result {
+	requireFormatVersion(command.FormatVersion)
+	t := &transaction{store: store, unixMs: command.UnixMs, caller: command.Caller, editors: map[string]*editor{}}
+	if t.result.Err = t.executeCommand(command); t.result.Err == nil {
+		t.saveRows()
+	}
+	return &t.result
+}
+
+// ApplyEncoded is Apply for an encoded command.
+func ApplyEncoded(store shard.Store, command []byte) *Result {
+	return Apply(store, decodeRow[accountpb.Command](command))
+}
+
+func (t *transaction) executeCommand(command *accountpb.Command) error {
+	switch body := command.Body.(type) {
+	case *accountpb.Command_Enrol:
+		return t.editAccount(t.caller.User).enrolDevice(body.Enrol)
+	case *accountpb.Command_RequestLink:
+		return t.editAccount(t.caller.User).requestLink(body.RequestLink)
+	case *accountpb.Command_InnerCommit:
+		return t.editAccount(t.caller.User).commitInner(body.InnerCommit)
+	case *accountpb.Command_InnerMessage:
+		return t.editAccount(t.caller.User).appendInnerMessage(body.InnerMessage.Message)
+	case *accountpb.Command_Revoke:
+		return t.editAccount(t.caller.User).revokeDevice(body.Revoke)
+	case *accountpb.Command_Deactivate:
+		return t.editAccount(t.caller.User).deactivateAccount()
+	case *accountpb.Command_ReserveGenerations:
+		return t.editAccount(t.caller.User).reserveGenerations(body.ReserveGenerations)
+	case *accountpb.Command_Upload:
+		return t.editAccount(t.caller.User).uploadKeyPackages(body.Upload)
+	case *accountpb.Command_Claim:
+		return t.editAccount(body.Claim.User).claimKeyPackage(body.Claim.ClaimId)
+	case *accountpb.Command_PrepareJoin:
+		return t.prepareJoins(body.PrepareJoin.Joins)
+	case *accountpb.Command_Reports:
+		for _, report := range body.Reports.Reports {
+			t.editAccount(report.User).applyReport(report)
+		}
+	case *accountpb.Command_ConfirmLeases:
+		t.confirmLeases(body.ConfirmLeases.Cursor)
+	case *accountpb.Command_RecordEviction:
+		t.editAccount(body.RecordEviction.User).recordEviction(body.RecordEviction)
+	case *accountpb.Command_ExpireRows:
+		t.expireRows()
+	default:
+		return korvelv1.Errorf(korvelv1.Error_INTERNAL, "account command has no body")
+	}
+	return nil
+}
+
+// editAccount returns the transaction's editor of user. An absent account reads as an empty one.
+func (t *transaction) editAccount(user string) *editor {
+	if e := t.editors[user]; e != nil {
+		return e
+	}
+	account := GetAccount(t.store, user)
+	if account == nil {
+		account = &accountpb.Account{}
+	}
+	e := &editor{transaction: t, Account: account, user: user, wasPending: IsPending(account)}
+	e.change = Change{User: user, Account: account, PreviousSequence: account.HeadSequence, PreviousMembershipVersion: account.MembershipVersion}
+	t.editors[user], t.editorsOrder = e, append(t.editorsOrder, e)
+	return e
+}
+
+func (t *transaction) editShardState() *accountpb.ShardState {
+	if t.shardState == nil {
+		t.shardState = GetShardState(t.store)
+	}
+	return t.shardState
+}
+
+func (t *transaction) saveRows() {
+	for _, e := range t.editorsOrder {
+		if e.isModified {
+			e.saveAccount()
+		}
+	}
+	if t.shardState != nil {
+		t.store.Set(tableShard.buildKey(nil), encodeRow(t.shardState))
+	}
+}
+
+func (e *editor) saveAccount() {
+	e.settleRevocations()
+	e.store.Set(tableAccount.buildKey([]byte(e.user)), encodeRow(e.Account))
+	if isPending := IsPending(e.Account); isPending && !e.wasPending {
+		e.store.Set(tablePending.buildKey([]byte(e.user)), nil)
+	} else if !isPending && e.wasPending {
+		e.store.Delete(tablePending.buildKey([]byte(e.user)))
+	}
+	e.result.Changes = append(e.result.Changes, &e.change)
+}
+
+func (e *editor) markVisibleChange() { e.isModified, e.change.IsVisible = true, true }
+
+func (e *editor) setRow(t table, suffix []byte, row marshaler) {
+	e.store.Set(t.buildUserKey(e.user, suffix), encodeRow(row))
+}
+
+func (e *editor) deleteRow(t table, suffix []byte) { e.store.Delete(t.buildUserKey(e.user, suffix)) }
+
+func (e *editor) hasRow(t table, suffix []byte) bool {
+	_, found := e.store.Get(t.buildUserKey(e.user, suffix))
+	return found
+}

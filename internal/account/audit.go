@@ -1,0 +1,39 @@
+package account
+
+import (
+	"slices"
+
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// appendAuditEntry stores an entry for good. Its cursor is the time, the shard's entry count and a
+// digest of the user, which tells shards apart.
+func (e *editor) appendAuditEntry(action korvelv1.AuditEntry_Action, deviceKey []byte) {
+	state := e.editShardState()
+	state.AuditCount++
+	entry := &korvelv1.AuditEntry{
+		UnixMs: e.unixMs, Action: action, User: e.user, DeviceKey: deviceKey,
+		ActorDeviceKey: e.caller.GetDeviceKey(), Administrator: e.caller.GetAdministrator(),
+		Cursor: slices.Concat(encodeUint64(uint64(e.unixMs)), encodeUint64(state.AuditCount), computeDigest([]byte(e.user))[:8]),
+	}
+	e.store.Set(tableShardAudit.buildKey(entry.Cursor), encodeRow(entry))
+	e.setRow(tableUserAudit, entry.Cursor, entry)
+}
+
+// ReadAuditLog returns the matching entries, newest first. A zero limit means no limit.
+func ReadAuditLog(reader shard.Reader, request *korvelv1.ReadAuditLogRequest) (entries []*korvelv1.AuditEntry) {
+	prefix := tableShardAudit.buildKey(nil)
+	if request.User != "" {
+		prefix = tableUserAudit.buildUserKey(request.User, nil)
+	}
+	end := shard.ComputePrefixEnd(prefix)
+	if len(request.BeforeCursor) > 0 {
+		end = slices.Concat(prefix, request.BeforeCursor)
+	}
+	reader.ScanReverse(prefix, end, func(_, value []byte) bool {
+		entries = append(entries, decodeRow[korvelv1.AuditEntry](value))
+		return len(entries) != int(request.Limit)
+	})
+	return entries
+}

@@ -1,0 +1,186 @@
+package account
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	linkRequestLifetime = time.Hour
+	linkWelcomeLifetime = 7 * 24 * time.Hour
+)
+
+func containsKey(keys [][]byte, key []byte) bool {
+	return slices.ContainsFunc(keys, func(element []byte) bool { return bytes.Equal(element, key) })
+}
+
+// excludeKey returns a copy of keys without key.
+func excludeKey(keys [][]byte, key []byte) [][]byte {
+	return slices.DeleteFunc(slices.Clone(keys), func(element []byte) bool { return bytes.Equal(element, key) })
+}
+
+func checkAccountExists(account *accountpb.Account, user string) error {
+	if account.GetHeadSequence() == 0 {
+		return korvelv1.Errorf(korvelv1.Error_NOT_FOUND, "user %q has no account", user)
+	}
+	return nil
+}
+
+func newDeactivatedError(user string) *korvelv1.Error {
+	return korvelv1.Errorf(korvelv1.Error_ACCOUNT_DEACTIVATED, "the account of user %q is deactivated", user)
+}
+
+// GetDeviceState returns what a gateway needs to open a session for caller.
+func GetDeviceState(reader shard.Reader, caller *servicepb.Caller) *servicepb.DeviceState {
+	state := classifyCaller(reader, GetAccount(reader, caller.User), caller)
+	state.Cursor = GetShardState(reader).LeaseCursor
+	return state
+}
+
+func classifyCaller(reader shard.Reader, account *accountpb.Account, caller *servicepb.Caller) *servicepb.DeviceState {
+	state := &servicepb.DeviceState{State: korvelv1.Device_ACTIVE, RevocationCount: account.GetRevocationCount()}
+	if containsKey(account.GetActiveKeys(), caller.DeviceKey) {
+		return state
+	}
+	state.State = getDevice(reader, caller.User, caller.DeviceKey).GetDevice().GetState()
+	if account.GetDeactivated() {
+		state.Error = newDeactivatedError(caller.User)
+	} else if state.State == korvelv1.Device_REVOKED {
+		state.Error = korvelv1.Errorf(korvelv1.Error_DEVICE_REVOKED, "device %x is revoked", caller.DeviceKey)
+	}
+	return state
+}
+
+// AuthorizeCaller returns the account if caller is one of its active devices or an administrator.
+func AuthorizeCaller(reader shard.Reader, caller *servicepb.Caller) (*accountpb.Account, error) {
+	account := GetAccount(reader, caller.User)
+	return account, checkCaller(reader, account, caller)
+}
+
+func checkCaller(reader shard.Reader, account *accountpb.Account, caller *servicepb.Caller) error {
+	if caller.Administrator != "" {
+		return checkAccountExists(account, caller.User)
+	}
+	state := classifyCaller(reader, account, caller)
+	if state.Error != nil {
+		return state.Error
+	}
+	if state.State != korvelv1.Device_ACTIVE {
+		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "device %x is not an active device of user %q", caller.DeviceKey, caller.User)
+	}
+	return nil
+}
+
+func (e *editor) checkCaller() error { return checkCaller(e.store, e.Account, e.caller) }
+
+// checkSignInCount makes a token single use: every revocation and recovery raises the count in its
+// nonce, and an enrolment or link changes the state of the key in its nonce.
+func (e *editor) checkSignInCount(count uint64) error {
+	if count == e.RevocationCount {
+		return nil
+	}
+	err := korvelv1.Errorf(korvelv1.Error_STALE_SIGN_IN, "sign_in.revocation_count is %d, expected %d", count, e.RevocationCount)
+	err.RevocationCount = e.RevocationCount
+	return err
+}
+
+func (e *editor) enrolDevice(command *accountpb.Enrol) error {
+	key := e.caller.DeviceKey
+	state := classifyCaller(e.store, e.Account, e.caller)
+	switch {
+	case state.Error != nil:
+		return state.Error
+	case state.State == korvelv1.Device_ACTIVE && e.findReceipt(korvelv1.AccountRecord_INNER_CREATION, command.Creation.Body):
+		return nil
+	case state.State != korvelv1.Device_UNSPECIFIED:
+		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS, "device %x is already %s", key, state.State)
+	case e.HeadSequence > 0 && !command.Recover:
+		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS, "user %q already has an account: link the device or recover the account", e.user)
+	}
+	count := e.RevocationCount + uint64(len(e.ActiveKeys))
+	if err := cmp.Or(e.checkSignInCount(command.SignInRevocationCount), e.checkTransition(command.Creation, count, [][]byte{key})); err != nil {
+		return err
+	}
+	action := korvelv1.AuditEntry_ENROLLED
+	if e.HeadSequence > 0 {
+		action = korvelv1.AuditEntry_RECOVERED
+	}
+	e.revokeAllDevices()
+	e.activateDevice(&korvelv1.Device{Key: key, Name: command.DeviceName, CreatedUnixMs: e.unixMs})
+	e.appendAuditEntry(action, key)
+	e.applyTransition(korvelv1.AccountRecord_INNER_CREATION, command.Creation)
+	return nil
+}
+
+func (e *editor) activateDevice(device *korvelv1.Device) {
+	device.State, device.KeyPackage = korvelv1.Device_ACTIVE, nil
+	e.setRow(tableDevice, device.Key, &accountpb.DeviceRow{Device: device})
+	e.ActiveKeys, e.LinkingKeys = append(e.ActiveKeys, device.Key), excludeKey(e.LinkingKeys, device.Key)
+}
+
+func (e *editor) requestLink(command *accountpb.RequestLink) error {
+	key := e.caller.DeviceKey
+	if err := checkAccountExists(e.Account, e.user); err != nil {
+		return err
+	}
+	state := classifyCaller(e.store, e.Account, e.caller)
+	switch {
+	case state.Error != nil:
+		return state.Error
+	case state.State == korvelv1.Device_ACTIVE && e.hasRow(tableLink, key),
+		state.State == korvelv1.Device_LINKING && bytes.Equal(getDevice(e.store, e.user, key).GetDevice().GetKeyPackage(), command.KeyPackage):
+		return nil
+	case state.State != korvelv1.Device_UNSPECIFIED:
+		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS, "device %x is already %s", key, state.State)
+	case len(e.ActiveKeys)+len(e.LinkingKeys) >= korvelv1.MaxDevices:
+		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "user %q has reached the limit of %d active and linking devices", e.user, korvelv1.MaxDevices)
+	}
+	if err := e.checkSignInCount(command.SignInRevocationCount); err != nil {
+		return err
+	}
+	e.setRow(tableDevice, key, &accountpb.DeviceRow{Device: &korvelv1.Device{
+		Key: key, Name: command.DeviceName, State: korvelv1.Device_LINKING, CreatedUnixMs: e.unixMs, KeyPackage: command.KeyPackage,
+	}})
+	e.LinkingKeys, e.isModified = append(e.LinkingKeys, key), true
+	e.scheduleExpiry(e.unixMs+linkRequestLifetime.Milliseconds(), &accountpb.Expiry{LinkingKey: key})
+	e.appendAuditEntry(korvelv1.AuditEntry_LINK_REQUESTED, key)
+	return nil
+}
+
+func (e *editor) cancelLinkRequest(key []byte) {
+	if containsKey(e.LinkingKeys, key) {
+		e.deleteRow(tableDevice, key)
+		e.LinkingKeys, e.isModified = excludeKey(e.LinkingKeys, key), true
+	}
+}
+
+// GetLink returns the Welcome of the device that caller names.
+func GetLink(reader shard.Reader, caller *servicepb.Caller) (*korvelv1.GetLinkResponse, error) {
+	if state := classifyCaller(reader, GetAccount(reader, caller.User), caller); state.Error != nil {
+		return nil, state.Error
+	} else if state.State == korvelv1.Device_LINKING {
+		return nil, korvelv1.Errorf(korvelv1.Error_NOT_FOUND, "no sibling has added device %x yet", caller.DeviceKey)
+	}
+	link := getRow[korvelv1.GetLinkResponse](reader, tableLink.buildUserKey(caller.User, caller.DeviceKey))
+	if link == nil {
+		return nil, korvelv1.Errorf(korvelv1.Error_EXPIRED, "device %x has no unexpired link request or Welcome", caller.DeviceKey)
+	}
+	return link, nil
+}
+
+// ListDevices returns every device of user, revoked ones included, oldest first.
+func ListDevices(reader shard.Reader, user string) (devices []*korvelv1.Device) {
+	scanRows(reader, tableDevice.buildUserKey(user, nil), nil, func(row *accountpb.DeviceRow) bool {
+		devices = append(devices, row.Device)
+		return true
+	})
+	slices.SortStableFunc(devices, func(a, b *korvelv1.Device) int { return cmp.Compare(a.CreatedUnixMs, b.CreatedUnixMs) })
+	return devices
+}

@@ -1,0 +1,142 @@
+package account
+
+import (
+	"cmp"
+	"time"
+
+	"korvel.example/korvel/internal/account/accountpb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	// MaxPoolSize bounds the unclaimed KeyPackages of an account.
+	MaxPoolSize = 16384
+
+	// lastResortRenewalMargin is how long before its expiry a last-resort package is reported as
+	// missing, so that a device replaces it in time.
+	lastResortRenewalMargin = 30 * 24 * time.Hour
+	// minClaimedLifetime is the remaining lifetime below which a package is not handed out.
+	minClaimedLifetime = 10 * time.Minute
+)
+
+func (e *editor) getKeyPackage(ref []byte) *accountpb.KeyPackageRow {
+	return getRow[accountpb.KeyPackageRow](e.store, tableKeyPackage.buildUserKey(e.user, ref))
+}
+
+// uploadKeyPackages never returns a package to the pool: its row outlives its use until the
+// package expires or becomes stale, and either of those refuses a replayed upload.
+func (e *editor) uploadKeyPackages(upload *accountpb.Upload) error {
+	if err := cmp.Or(e.checkCaller(), checkCredentialCount(upload.RevocationCount, e.RevocationCount)); err != nil {
+		return err
+	}
+	knownCount := 0
+	for _, entry := range upload.Entries {
+		if e.hasRow(tableKeyPackage, entry.Ref) {
+			knownCount++
+		}
+	}
+	switch poolSize := int(e.PoolEnd - e.PoolStart); {
+	case knownCount == len(upload.Entries):
+		return nil
+	case knownCount > 0:
+		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS, "%d of the %d KeyPackages were uploaded before", knownCount, len(upload.Entries))
+	case poolSize+len(upload.Entries) > MaxPoolSize:
+		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "%d unclaimed and %d new KeyPackages exceed the limit of %d", poolSize, len(upload.Entries), MaxPoolSize)
+	}
+	expiry, expiryUnixMs := &accountpb.Expiry{}, int64(0)
+	for _, entry := range upload.Entries {
+		e.setRow(tableKeyPackage, entry.Ref, entry.Row)
+		if entry.Row.LastResort {
+			e.LastResortRef, e.LastResortExpiryUnixMs = entry.Ref, entry.Row.ExpiryUnixMs
+		} else {
+			e.store.Set(tablePool.buildUserKey(e.user, encodeUint64(e.PoolEnd)), entry.Ref)
+			e.PoolEnd++
+		}
+		expiry.KeyPackageRefs, expiryUnixMs = append(expiry.KeyPackageRefs, entry.Ref), max(expiryUnixMs, entry.Row.ExpiryUnixMs)
+	}
+	e.scheduleExpiry(expiryUnixMs, expiry)
+	e.appendRecord(&korvelv1.AccountRecord{Kind: korvelv1.AccountRecord_KEY_PACKAGE_UPLOAD, Body: upload.Upload})
+	return nil
+}
+
+// claimKeyPackage runs on the claimed user's account. The caller belongs to any account.
+func (e *editor) claimKeyPackage(claimID []byte) error {
+	if err := checkAccountExists(e.Account, e.user); err != nil {
+		return err
+	}
+	digest := computeDigest(claimID, []byte(e.caller.User))[:claimIDBytes]
+	var row *accountpb.KeyPackageRow
+	if ref, isRetry := e.store.Get(tableClaim.buildUserKey(e.user, digest)); isRetry {
+		row = e.getKeyPackage(ref)
+	} else if ref, row = e.findPoolHead(); row != nil {
+		e.dropPoolHead()
+		row.ClaimDigest = digest
+		e.setRow(tableKeyPackage, ref, row)
+		e.store.Set(tableClaim.buildUserKey(e.user, digest), ref)
+	} else {
+		row = e.getKeyPackage(e.LastResortRef)
+	}
+	if !e.isClaimable(row) {
+		err := korvelv1.Errorf(korvelv1.Error_NO_KEY_PACKAGE, "user %q has no current KeyPackage", e.user)
+		err.User = e.user
+		return err
+	}
+	e.result.Claim = &korvelv1.ClaimKeyPackageResponse{KeyPackage: row.KeyPackage, LastResort: row.LastResort}
+	return nil
+}
+
+func (e *editor) isClaimable(row *accountpb.KeyPackageRow) bool {
+	return row.GetExpiryUnixMs() > e.unixMs+minClaimedLifetime.Milliseconds()
+}
+
+func (e *editor) getPoolEntry(index uint64) (ref []byte, row *accountpb.KeyPackageRow) {
+	ref, _ = e.store.Get(tablePool.buildUserKey(e.user, encodeUint64(index)))
+	return ref, e.getKeyPackage(ref)
+}
+
+// findPoolHead returns the oldest claimable package and drops the expired ones before it. If there
+// is none, it writes nothing.
+func (e *editor) findPoolHead() (ref []byte, row *accountpb.KeyPackageRow) {
+	for index := e.PoolStart; index < e.PoolEnd; index++ {
+		if ref, row = e.getPoolEntry(index); e.isClaimable(row) {
+			for e.PoolStart < index {
+				e.dropPoolHead()
+			}
+			return ref, row
+		}
+	}
+	return nil, nil
+}
+
+func (e *editor) dropPoolHead() {
+	e.deleteRow(tablePool, encodeUint64(e.PoolStart))
+	e.PoolStart++
+	e.markVisibleChange()
+}
+
+func (e *editor) deleteExpiredKeyPackages(refs [][]byte) {
+	for _, ref := range refs {
+		if row := e.getKeyPackage(ref); row != nil {
+			e.deleteRow(tableKeyPackage, ref)
+			e.deleteRow(tableClaim, row.ClaimDigest)
+		}
+	}
+	for e.PoolStart < e.PoolEnd {
+		if _, row := e.getPoolEntry(e.PoolStart); row != nil {
+			break
+		}
+		e.dropPoolHead()
+	}
+	if len(e.LastResortRef) > 0 && !e.hasRow(tableKeyPackage, e.LastResortRef) {
+		e.LastResortRef, e.LastResortExpiryUnixMs = nil, 0
+		e.markVisibleChange()
+	}
+}
+
+// voidKeyPackages deletes every package: unclaimed, claimed and last resort (P2).
+func (e *editor) voidKeyPackages() {
+	for _, t := range []table{tableKeyPackage, tablePool, tableClaim} {
+		deletePrefix(e.store, t.buildUserKey(e.user, nil))
+	}
+	e.PoolStart, e.LastResortRef, e.LastResortExpiryUnixMs = e.PoolEnd, nil, 0
+}

@@ -1,0 +1,127 @@
+package account
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// An account's log keeps its newest records within both limits.
+const (
+	maxLogRecords = 4096
+	maxLogBytes   = 64 << 20
+)
+
+// computeDigest hashes the concatenation of parts, of which only the last may vary in length.
+func computeDigest(parts ...[]byte) []byte {
+	hash := sha256.New()
+	for _, part := range parts {
+		hash.Write(part)
+	}
+	return hash.Sum(nil)
+}
+
+func (e *editor) buildReceiptKey(kind korvelv1.AccountRecord_Kind, body []byte) []byte {
+	return tableReceipt.buildUserKey(e.user, computeDigest([]byte{byte(kind)}, body))
+}
+
+// findReceipt reports whether the log holds such a record, and sets the result's sequence if so.
+func (e *editor) findReceipt(kind korvelv1.AccountRecord_Kind, body []byte) bool {
+	value, found := e.store.Get(e.buildReceiptKey(kind, body))
+	if found {
+		e.result.Sequence = binary.BigEndian.Uint64(value)
+	}
+	return found
+}
+
+// appendRecord sets the record's sequence, sender and revocation count, and stores it.
+func (e *editor) appendRecord(record *korvelv1.AccountRecord) *korvelv1.AccountRecord {
+	e.HeadSequence++
+	record.Sequence, record.DeviceKey, record.RevocationCount = e.HeadSequence, e.caller.DeviceKey, e.RevocationCount
+	e.setRow(tableRecord, encodeUint64(record.Sequence), record)
+	e.store.Set(e.buildReceiptKey(record.Kind, record.Body), encodeUint64(record.Sequence))
+	e.LogBytes += uint64(len(record.Body))
+	e.result.Sequence = record.Sequence
+	e.markVisibleChange()
+	e.trimLog()
+	return record
+}
+
+func (e *editor) trimLog() {
+	for e.HeadSequence-e.TrimmedSequence > maxLogRecords || e.LogBytes > maxLogBytes {
+		record := getRecord(e.store, e.user, e.TrimmedSequence+1)
+		if record == nil {
+			return // Only after a storage failure, which discards the transaction.
+		}
+		e.deleteRow(tableRecord, encodeUint64(record.Sequence))
+		e.store.Delete(e.buildReceiptKey(record.Kind, record.Body))
+		e.TrimmedSequence++
+		e.LogBytes -= uint64(len(record.Body))
+	}
+}
+
+func getRecord(reader shard.Reader, user string, sequence uint64) *korvelv1.AccountRecord {
+	return getRow[korvelv1.AccountRecord](reader, tableRecord.buildUserKey(user, encodeUint64(sequence)))
+}
+
+// BuildHead returns the AccountUpdate for a device whose cursors are current. account may be nil.
+func BuildHead(account *accountpb.Account, unixMs int64) *korvelv1.AccountUpdate {
+	return &korvelv1.AccountUpdate{
+		HeadSequence:           account.GetHeadSequence(),
+		AfterMembershipVersion: account.GetMembershipVersion(),
+		MembershipVersion:      account.GetMembershipVersion(),
+		RevocationCount:        account.GetRevocationCount(),
+		Revocations:            account.GetRevocations(),
+		KeyPackageCount:        uint32(account.GetPoolEnd() - account.GetPoolStart()),
+		HasLastResort:          account.GetLastResortExpiryUnixMs() > unixMs+lastResortRenewalMargin.Milliseconds(),
+	}
+}
+
+// BuildReceipt returns the reply to a write: the account's head and the record at sequence, if the
+// log has it. Its membership range is empty.
+func BuildReceipt(reader shard.Reader, user string, sequence uint64, unixMs int64) *korvelv1.AccountUpdate {
+	update := BuildHead(GetAccount(reader, user), unixMs)
+	if record := getRecord(reader, user, sequence); record != nil {
+		update.Records = []*korvelv1.AccountRecord{record}
+	}
+	return update
+}
+
+// BuildUpdate returns the changes after cursors. It stops after the element that reaches maxBytes,
+// which applies to the records and to the memberships separately.
+func BuildUpdate(reader shard.Reader, user string, cursors *korvelv1.SyncAccountRequest, maxBytes int, unixMs int64) *korvelv1.AccountUpdate {
+	account := GetAccount(reader, user)
+	update := BuildHead(account, unixMs)
+
+	sequence, byteCount := max(cursors.GetAfterSequence(), account.GetTrimmedSequence()), 0
+	for ; sequence < update.HeadSequence && byteCount < maxBytes; sequence++ {
+		record := getRecord(reader, user, sequence+1)
+		update.Records = append(update.Records, record)
+		byteCount += record.SizeVT()
+	}
+	update.HasMore = sequence < update.HeadSequence
+
+	if version := cursors.GetAfterMembershipVersion(); version < update.MembershipVersion {
+		update.AfterMembershipVersion = version
+		appendMembershipChanges(reader, user, update, maxBytes)
+	}
+	return update
+}
+
+func appendMembershipChanges(reader shard.Reader, user string, update *korvelv1.AccountUpdate, maxBytes int) {
+	start := tableChange.buildUserKey(user, encodeUint64(update.AfterMembershipVersion+1))
+	end := tableChange.buildUserKey(user, encodeUint64(update.MembershipVersion+1))
+	byteCount := 0
+	reader.Scan(start, end, func(key, value []byte) bool {
+		if byteCount >= maxBytes {
+			update.MembershipVersion, update.HasMore = binary.BigEndian.Uint64(key[len(key)-8:])-1, true
+			return false
+		}
+		update.Memberships = append(update.Memberships, decodeRow[korvelv1.Membership](value))
+		byteCount += len(value)
+		return true
+	})
+}

@@ -1,0 +1,168 @@
+package account
+
+import (
+	"bytes"
+	"slices"
+
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// maxLeaseBacklog is the number of revocations by which a gateway may lag and keep its sessions.
+const maxLeaseBacklog = 16384
+
+// NeedsSignIn reports whether caller needs a sign-in token to revoke deviceKey.
+func NeedsSignIn(caller *servicepb.Caller, deviceKey []byte) bool {
+	return caller.Administrator == "" && !bytes.Equal(caller.DeviceKey, deviceKey)
+}
+
+func (e *editor) revokeDevice(command *accountpb.Revoke) error {
+	row := getDevice(e.store, e.user, command.DeviceKey)
+	isRevoked, needsSignIn := row.GetDevice().GetState() == korvelv1.Device_REVOKED, NeedsSignIn(e.caller, command.DeviceKey)
+	if isRevoked && !needsSignIn {
+		return nil
+	}
+	if err := e.checkCaller(); err != nil {
+		return err
+	}
+	if row == nil {
+		return korvelv1.Errorf(korvelv1.Error_NOT_FOUND, "user %q has no device %x", e.user, command.DeviceKey)
+	}
+	if !isRevoked {
+		if err := e.checkSignInCount(command.SignInRevocationCount); needsSignIn && err != nil {
+			return err
+		}
+		e.recordRevocation(row)
+	}
+	if command.InnerCommit != nil {
+		_ = e.commitInner(command.InnerCommit) // The revocation stands even if its commit lost a race.
+	}
+	return nil
+}
+
+// recordRevocation is step 1 of a revocation.
+func (e *editor) recordRevocation(row *accountpb.DeviceRow) {
+	key := row.Device.Key
+	e.RevocationCount++
+	row.Device.State, row.Device.RevocationCount, row.Device.KeyPackage = korvelv1.Device_REVOKED, e.RevocationCount, nil
+	e.setRow(tableDevice, key, row)
+	e.deleteRow(tableLink, key)
+	e.deleteRow(tableGenerations, key)
+	e.ActiveKeys, e.LinkingKeys = excludeKey(e.ActiveKeys, key), excludeKey(e.LinkingKeys, key)
+	e.voidKeyPackages()
+	e.Revocations = append(e.Revocations, &korvelv1.RevocationStatus{RevocationCount: e.RevocationCount, DeviceKey: key, ReportedUnixMs: e.unixMs})
+
+	state := e.editShardState()
+	state.LeaseCursor++
+	entry := &servicepb.RevokedDevice{User: e.user, DeviceKey: key, RevocationCount: e.RevocationCount}
+	e.store.Set(tableLeaseFeed.buildKey(encodeUint64(state.LeaseCursor)), encodeRow(entry))
+
+	e.appendRecord(&korvelv1.AccountRecord{Kind: korvelv1.AccountRecord_REVOCATION, Body: key})
+	e.appendAuditEntry(korvelv1.AuditEntry_REVOKED, key)
+	e.change.HasRevocation = true
+}
+
+// revokeAllDevices raises the revocation count by the number of active devices.
+func (e *editor) revokeAllDevices() {
+	for _, key := range e.LinkingKeys {
+		e.cancelLinkRequest(key)
+	}
+	for _, key := range e.ActiveKeys {
+		if row := getDevice(e.store, e.user, key); row != nil {
+			e.recordRevocation(row)
+		}
+	}
+}
+
+func (e *editor) deactivateAccount() error {
+	if err := checkAccountExists(e.Account, e.user); err != nil || e.Deactivated {
+		return err
+	}
+	e.Deactivated, e.isModified = true, true
+	e.EvictionCount = 0 // Earlier eviction requests left the right to rejoin.
+	e.appendAuditEntry(korvelv1.AuditEntry_DEACTIVATED, nil)
+	e.revokeAllDevices()
+	return nil
+}
+
+func (t *transaction) confirmLeases(cursor uint64) {
+	state := t.editShardState()
+	for state.ConfirmedCursor < min(cursor, state.LeaseCursor) {
+		state.ConfirmedCursor++
+		if entry := getRow[servicepb.RevokedDevice](t.store, tableLeaseFeed.buildKey(encodeUint64(state.ConfirmedCursor))); entry != nil {
+			e := t.editAccount(entry.User)
+			e.EnforcedCount = entry.RevocationCount
+			e.markVisibleChange()
+		}
+		if state.ConfirmedCursor > maxLeaseBacklog {
+			t.store.Delete(tableLeaseFeed.buildKey(encodeUint64(state.ConfirmedCursor - maxLeaseBacklog)))
+		}
+	}
+}
+
+// BuildLeaseGrant returns the revocations that the requesting gateway lacks. The caller sets the term.
+func BuildLeaseGrant(reader shard.Reader, request *servicepb.LeaseRequest) *servicepb.LeaseGrant {
+	grant := &servicepb.LeaseGrant{Cursor: GetShardState(reader).LeaseCursor}
+	switch {
+	case request.IsInitial || request.Cursor == grant.Cursor:
+	case request.Cursor > grant.Cursor || grant.Cursor-request.Cursor > maxLeaseBacklog:
+		grant.ResetSessions = true
+	default:
+		scanRows(reader, tableLeaseFeed.buildKey(nil), encodeUint64(request.Cursor+1), func(entry *servicepb.RevokedDevice) bool {
+			grant.Revoked = append(grant.Revoked, entry)
+			return true
+		})
+	}
+	return grant
+}
+
+func (e *editor) recordEviction(command *accountpb.RecordEviction) {
+	if command.Deactivated != e.Deactivated {
+		return
+	}
+	for _, status := range e.Revocations {
+		if !status.Done && e.EvictionCount < status.RevocationCount && status.RevocationCount <= command.RevocationCount {
+			e.EvictionCount, e.isModified = status.RevocationCount, true
+			e.appendAuditEntry(korvelv1.AuditEntry_EVICTION_PROPOSED, status.DeviceKey)
+		}
+	}
+}
+
+// countProgress credits the replacement of a leaf to each revocation that was waiting for it.
+func (e *editor) countProgress(previous, next *korvelv1.Membership) {
+	for _, status := range e.Revocations {
+		switch {
+		case status.Done || !isStale(previous, status.RevocationCount) || isStale(next, status.RevocationCount):
+		case isMember(next):
+			status.RefreshedCount++
+		case next.State == korvelv1.Membership_EVICTED || e.Deactivated:
+			status.EvictedCount++
+		}
+	}
+}
+
+// settleRevocations enforces I6, from the histograms alone. An intent has the account's count when
+// it is recorded, so the intents below a revocation's count are those that were open at its step 1.
+func (e *editor) settleRevocations() {
+	for _, status := range e.Revocations {
+		if status.Done {
+			continue
+		}
+		intentCount := CountBelow(e.Intents, status.RevocationCount)
+		status.PendingCount = intentCount + CountBelow(e.Leaves, status.RevocationCount)
+		if !status.Acknowledged && intentCount == 0 && e.EnforcedCount >= status.RevocationCount {
+			status.Acknowledged = true
+			e.appendAuditEntry(korvelv1.AuditEntry_REVOCATION_ACKNOWLEDGED, status.DeviceKey)
+		}
+		if status.Acknowledged && status.PendingCount == 0 {
+			status.Done = true
+			e.setRow(tableDevice, status.DeviceKey, &accountpb.DeviceRow{Device: getDevice(e.store, e.user, status.DeviceKey).GetDevice(), FinalStatus: status})
+			e.appendAuditEntry(korvelv1.AuditEntry_REVOCATION_DONE, status.DeviceKey)
+		}
+	}
+	e.Revocations = slices.DeleteFunc(e.Revocations, func(status *korvelv1.RevocationStatus) bool {
+		return status.Done && status.RevocationCount < e.RevocationCount
+	})
+}

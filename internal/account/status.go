@@ -1,0 +1,103 @@
+package account
+
+import (
+	"bytes"
+	"slices"
+
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// IsPending reports whether account has a revocation that is not done.
+func IsPending(account *accountpb.Account) bool {
+	return slices.ContainsFunc(account.GetRevocations(), func(status *korvelv1.RevocationStatus) bool { return !status.Done })
+}
+
+// GetRevocation returns the status of one device's revocation. isOnline, whether user has a
+// connected device, affects only the reasons of the pending groups.
+func GetRevocation(reader shard.Reader, user string, request *korvelv1.GetRevocationRequest, isOnline bool) (*korvelv1.RevocationStatus, error) {
+	account := GetAccount(reader, user)
+	for _, status := range account.GetRevocations() {
+		if !bytes.Equal(status.DeviceKey, request.DeviceKey) {
+			continue
+		}
+		if request.ListPending && status.PendingCount > 0 {
+			status.Pending = listPendingGroups(reader, user, account, status.RevocationCount, isOnline)
+			status.PendingCount = uint32(len(status.Pending))
+		}
+		return status, nil
+	}
+	if status := getDevice(reader, user, request.DeviceKey).GetFinalStatus(); status != nil {
+		return status, nil
+	}
+	return nil, korvelv1.Errorf(korvelv1.Error_NOT_FOUND, "user %q has no revoked device %.32x", user, request.DeviceKey)
+}
+
+func listPendingGroups(reader shard.Reader, user string, account *accountpb.Account, revocationCount uint64, isOnline bool) (pending []*korvelv1.PendingGroup) {
+	listed := map[string]bool{}
+	addGroup := func(groupID []byte, reason korvelv1.PendingGroup_Reason) {
+		if !listed[string(groupID)] {
+			listed[string(groupID)], pending = true, append(pending, &korvelv1.PendingGroup{GroupId: groupID, Reason: reason})
+		}
+	}
+	for _, attempt := range ListIntents(reader, user, revocationCount) {
+		addGroup(attempt.GroupId, korvelv1.PendingGroup_JOIN_UNRESOLVED)
+	}
+	for _, membership := range ListStaleLeaves(reader, user, revocationCount) {
+		switch {
+		case membership.RevocationCount < account.EvictionCount:
+			addGroup(membership.GroupId, korvelv1.PendingGroup_EVICTION_PROPOSED)
+		case !isOnline || account.CredentialRevocationCount < revocationCount:
+			addGroup(membership.GroupId, korvelv1.PendingGroup_AWAITING_SIBLING)
+		default:
+			addGroup(membership.GroupId, korvelv1.PendingGroup_AWAITING_REFRESH)
+		}
+	}
+	return pending
+}
+
+// ListStaleLeaves returns the memberships of user whose leaf is below revocationCount.
+func ListStaleLeaves(reader shard.Reader, user string, revocationCount uint64) (stale []*korvelv1.Membership) {
+	scanRows(reader, tableMembership.buildUserKey(user, nil), nil, func(row *accountpb.MembershipRow) bool {
+		if isStale(row.Membership, revocationCount) {
+			stale = append(stale, row.Membership)
+		}
+		return true
+	})
+	return stale
+}
+
+// FindUsers returns the matching users in byte order. A zero limit means no limit.
+func FindUsers(reader shard.Reader, request *korvelv1.FindUsersRequest) (users []string) {
+	source := tableAccount
+	if request.PendingOnly {
+		source = tablePending
+	}
+	prefix := source.buildKey([]byte(request.Prefix))
+	reader.Scan(prefix, shard.ComputePrefixEnd(prefix), func(key, _ []byte) bool {
+		users = append(users, string(key[1:]))
+		return len(users) != int(request.Limit)
+	})
+	return users
+}
+
+// SummarizeAccount returns the devices of user and the status of all its revocations.
+func SummarizeAccount(reader shard.Reader, user string) (*korvelv1.AccountSummary, error) {
+	account := GetAccount(reader, user)
+	if err := checkAccountExists(account, user); err != nil {
+		return nil, err
+	}
+	summary := &korvelv1.AccountSummary{User: user, Deactivated: account.Deactivated, GroupCount: CountAll(account.Leaves), Devices: ListDevices(reader, user)}
+	for _, device := range summary.Devices {
+		if device.KeyPackage = nil; device.State != korvelv1.Device_REVOKED {
+			continue
+		}
+		status, err := GetRevocation(reader, user, &korvelv1.GetRevocationRequest{DeviceKey: device.Key}, false)
+		if err != nil {
+			return nil, err
+		}
+		summary.Revocations = append(summary.Revocations, status)
+	}
+	return summary, nil
+}
