@@ -9,10 +9,13 @@ import (
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"korvel.example/korvel/mls/ciphersuite"
 )
 
 const (
-	signatureDomain = "Korvel credential\x00"
+	// signatureLabel is the SignWithLabel label (RFC 9420 section 5.1.2), in cipher suite 1.
+	signatureLabel = "Korvel credential"
 	// verifiedCacheSize bounds a KeySet's cache to about 10 MB. The cache grows on demand.
 	verifiedCacheSize = 1 << 16
 )
@@ -54,12 +57,17 @@ func (i *Issuer) Issue(c Credential) (*Credential, error) {
 		return nil, err
 	}
 	c.IssuerKeyID = i.keyID
-	c.Signature = ed25519.Sign(i.key, c.encodeSignedMessage())
+	key := ciphersuite.KeyPair{Private: i.key.Seed(), Public: i.PublicKey()}
+	signature, err := ciphersuite.Default().SignWithLabel(key, signatureLabel, c.encodeSignedMessage())
+	if err != nil {
+		return nil, err
+	}
+	c.Signature = signature
 	return &c, nil
 }
 
 func (c *Credential) encodeSignedMessage() []byte {
-	return c.appendSignedFields(append(make([]byte, 0, 256), signatureDomain...))
+	return c.appendSignedFields(make([]byte, 0, 256))
 }
 
 // KeySet holds the trusted issuer keys. It is safe for concurrent use.
@@ -110,7 +118,7 @@ func (k *KeySet) Verify(c *Credential) error {
 	if k.verified.Contains(digest) {
 		return nil
 	}
-	if !ed25519.Verify(key, message, c.Signature) {
+	if ciphersuite.Default().VerifyWithLabel(key, signatureLabel, message, c.Signature) != nil {
 		return fmt.Errorf("%w: user %q, credential epoch %d", ErrInvalidSignature, c.User, c.Epoch)
 	}
 	k.verified.Add(digest, struct{}{})

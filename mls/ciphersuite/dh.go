@@ -8,8 +8,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cloudflare/circl/dh/x25519"
 	"github.com/cloudflare/circl/dh/x448"
+
+	"korvel.example/korvel/mls/ciphersuite/internal/curve25519"
 )
 
 // montgomeryCurve holds the little-endian constants that validate a u-coordinate.
@@ -85,29 +86,23 @@ func (c *montgomeryCurve) isReduced(point []byte) bool {
 type x25519Group struct{}
 
 func (x25519Group) kemID() byte                { return 0x20 }
-func (x25519Group) privateKeySize() int        { return x25519.Size }
-func (x25519Group) generatePrivateKey() []byte { return generateRandomBytes(x25519.Size) }
+func (x25519Group) privateKeySize() int        { return curve25519.Size }
+func (x25519Group) generatePrivateKey() []byte { return generateRandomBytes(curve25519.Size) }
 
 func (x25519Group) validatePrivateKey(private []byte) error {
-	return checkKeySize(private, x25519.Size, ErrInvalidPrivateKey)
+	return checkKeySize(private, curve25519.Size, ErrInvalidPrivateKey)
 }
 
 func (x25519Group) validatePublicKey(public []byte) error {
 	return curve25519Constants.validatePoint(public)
 }
 
-func (x25519Group) multiply(scalars, points [][]byte) [][]byte {
-	products := make([][]byte, len(scalars))
-	for i, scalar := range scalars {
-		product := new(x25519.Key)
-		if points[i] == nil {
-			x25519.KeyGen(product, (*x25519.Key)(scalar))
-		} else {
-			x25519.Shared(product, (*x25519.Key)(scalar), (*x25519.Key)(points[i]))
-		}
-		products[i] = product[:]
-	}
-	return products
+func (x25519Group) derivePublicKeys(privateKeys [][]byte) [][]byte {
+	return curve25519.DerivePublicKeys(privateKeys)
+}
+
+func (x25519Group) computeSharedSecrets(privateKeys, publicKeys [][]byte) [][]byte {
+	return curve25519.ComputeSharedSecrets(privateKeys, publicKeys)
 }
 
 type x448Group struct{}
@@ -124,18 +119,22 @@ func (x448Group) validatePublicKey(public []byte) error {
 	return curve448Constants.validatePoint(public)
 }
 
-func (x448Group) multiply(scalars, points [][]byte) [][]byte {
-	products := make([][]byte, len(scalars))
-	for i, scalar := range scalars {
-		product := new(x448.Key)
-		if points[i] == nil {
-			x448.KeyGen(product, (*x448.Key)(scalar))
-		} else {
-			x448.Shared(product, (*x448.Key)(scalar), (*x448.Key)(points[i]))
-		}
-		products[i] = product[:]
+func (x448Group) derivePublicKeys(privateKeys [][]byte) (publicKeys [][]byte) {
+	for _, private := range privateKeys {
+		var public x448.Key
+		x448.KeyGen(&public, (*x448.Key)(private))
+		publicKeys = append(publicKeys, public[:])
 	}
-	return products
+	return publicKeys
+}
+
+func (x448Group) computeSharedSecrets(privateKeys, publicKeys [][]byte) (secrets [][]byte) {
+	for i, private := range privateKeys {
+		var secret x448.Key
+		x448.Shared(&secret, (*x448.Key)(private), (*x448.Key)(publicKeys[i]))
+		secrets = append(secrets, secret[:])
+	}
+	return secrets
 }
 
 type nistGroup struct {
@@ -188,15 +187,17 @@ func (g nistGroup) validatePublicKey(public []byte) error {
 	return nil
 }
 
-func (g nistGroup) multiply(scalars, points [][]byte) [][]byte {
-	products := make([][]byte, len(scalars))
-	for i, scalar := range scalars {
-		private := mustSucceed(g.curve.NewPrivateKey(g.padScalar(scalar)))
-		if points[i] == nil {
-			products[i] = private.PublicKey().Bytes()
-		} else {
-			products[i] = mustSucceed(private.ECDH(mustSucceed(g.curve.NewPublicKey(points[i]))))
-		}
+func (g nistGroup) derivePublicKeys(privateKeys [][]byte) (publicKeys [][]byte) {
+	for _, private := range privateKeys {
+		publicKeys = append(publicKeys, mustSucceed(g.curve.NewPrivateKey(g.padScalar(private))).PublicKey().Bytes())
 	}
-	return products
+	return publicKeys
+}
+
+func (g nistGroup) computeSharedSecrets(privateKeys, publicKeys [][]byte) (secrets [][]byte) {
+	for i, private := range privateKeys {
+		key := mustSucceed(g.curve.NewPrivateKey(g.padScalar(private)))
+		secrets = append(secrets, mustSucceed(key.ECDH(mustSucceed(g.curve.NewPublicKey(publicKeys[i])))))
+	}
+	return secrets
 }

@@ -7,10 +7,9 @@ type dhGroup interface {
 	validatePrivateKey(private []byte) error
 	validatePublicKey(public []byte) error
 	generatePrivateKey() []byte
-	// multiply returns scalars[i] times points[i] for each i: a public key
-	// where points[i] is nil, and otherwise a shared secret. The caller has
-	// validated every argument.
-	multiply(scalars, points [][]byte) [][]byte
+	// The two batch operations require validated keys.
+	derivePublicKeys(privateKeys [][]byte) [][]byte
+	computeSharedSecrets(privateKeys, publicKeys [][]byte) [][]byte
 }
 
 // GenerateKeyPair returns a random HPKE key pair.
@@ -28,7 +27,7 @@ func (s *Suite) DeriveKeyPairs(ikms [][]byte) []KeyPair {
 		privateKeys[i] = s.DerivePrivateKey(ikm)
 	}
 	pairs := make([]KeyPair, len(ikms))
-	for i, public := range s.group.multiply(privateKeys, make([][]byte, len(ikms))) {
+	for i, public := range s.group.derivePublicKeys(privateKeys) {
 		pairs[i] = KeyPair{Private: privateKeys[i], Public: public}
 	}
 	return pairs
@@ -58,7 +57,7 @@ func (s *Suite) DerivePublicKey(private []byte) ([]byte, error) {
 	if err := s.group.validatePrivateKey(private); err != nil {
 		return nil, err
 	}
-	return s.group.multiply([][]byte{private}, [][]byte{nil})[0], nil
+	return s.group.derivePublicKeys([][]byte{private})[0], nil
 }
 
 // ValidatePublicKey returns ErrInvalidPublicKey unless public is a canonically
@@ -73,19 +72,17 @@ type encapsulation struct {
 
 // encapsulate runs Encap for each recipient, with independent ephemeral keys.
 func (s *Suite) encapsulate(recipients []Recipient) ([]encapsulation, error) {
-	count := len(recipients)
-	scalars, points := make([][]byte, 2*count), make([][]byte, 2*count)
+	ephemeralKeys, recipientKeys := make([][]byte, len(recipients)), make([][]byte, len(recipients))
 	for i, recipient := range recipients {
 		if err := s.group.validatePublicKey(recipient.PublicKey); err != nil {
 			return nil, err
 		}
-		ephemeral := s.group.generatePrivateKey()
-		scalars[i], scalars[count+i], points[i] = ephemeral, ephemeral, recipient.PublicKey
+		ephemeralKeys[i], recipientKeys[i] = s.group.generatePrivateKey(), recipient.PublicKey
 	}
-	products := s.group.multiply(scalars, points)
-	results := make([]encapsulation, count)
+	secrets, kemOutputs := s.group.computeSharedSecrets(ephemeralKeys, recipientKeys), s.group.derivePublicKeys(ephemeralKeys)
+	results := make([]encapsulation, len(recipients))
 	for i := range results {
-		results[i] = encapsulation{dh: products[i], kemOutput: products[count+i], recipientKey: points[i]}
+		results[i] = encapsulation{dh: secrets[i], kemOutput: kemOutputs[i], recipientKey: recipientKeys[i]}
 	}
 	return results, nil
 }
@@ -97,10 +94,10 @@ func (s *Suite) decapsulate(key KeyPair, kemOutput []byte) (encapsulation, error
 	if err := s.group.validatePublicKey(kemOutput); err != nil {
 		return encapsulation{}, err
 	}
-	scalars := [][]byte{key.Private}
+	privateKeys := [][]byte{key.Private}
 	if key.Public == nil {
-		key.Public = s.group.multiply(scalars, [][]byte{nil})[0]
+		key.Public = s.group.derivePublicKeys(privateKeys)[0]
 	}
-	dh := s.group.multiply(scalars, [][]byte{kemOutput})[0]
+	dh := s.group.computeSharedSecrets(privateKeys, [][]byte{kemOutput})[0]
 	return encapsulation{dh: dh, kemOutput: kemOutput, recipientKey: key.Public}, nil
 }

@@ -1,6 +1,7 @@
 package ciphersuite
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
@@ -9,6 +10,8 @@ import (
 	"slices"
 
 	"github.com/cloudflare/circl/sign/ed448"
+
+	"korvel.example/korvel/mls/ciphersuite/internal/curve25519"
 )
 
 type signatureScheme interface {
@@ -80,15 +83,8 @@ func encodeSignContent(label string, content []byte) []byte {
 	return appendLabeledContent(make([]byte, 0, maxHeaderBytes+len(labelPrefix)+len(label)+len(content)), label, content)
 }
 
-// joinEdDSAKey returns the seed followed by the public key, each of size bytes.
-func joinEdDSAKey(key KeyPair, size int) ([]byte, error) {
-	if err := checkKeySize(key.Private, size, ErrInvalidPrivateKey); err != nil {
-		return nil, err
-	}
-	if err := checkKeySize(key.Public, size, ErrInvalidPublicKey); err != nil {
-		return nil, err
-	}
-	return slices.Concat(key.Private, key.Public), nil
+func checkKeyPairSize(key KeyPair, expected int) error {
+	return cmp.Or(checkKeySize(key.Private, expected, ErrInvalidPrivateKey), checkKeySize(key.Public, expected, ErrInvalidPublicKey))
 }
 
 type ed25519Scheme struct{}
@@ -99,7 +95,7 @@ func (ed25519Scheme) derivePublicKey(private []byte) ([]byte, error) {
 	if err := checkKeySize(private, ed25519.SeedSize, ErrInvalidPrivateKey); err != nil {
 		return nil, err
 	}
-	return slices.Clone(ed25519.NewKeyFromSeed(private)[ed25519.SeedSize:]), nil
+	return curve25519.DeriveVerificationKey(private), nil
 }
 
 func (ed25519Scheme) validatePublicKey(public []byte) error {
@@ -107,15 +103,14 @@ func (ed25519Scheme) validatePublicKey(public []byte) error {
 }
 
 func (ed25519Scheme) sign(key KeyPair, message []byte) ([]byte, error) {
-	private, err := joinEdDSAKey(key, ed25519.SeedSize)
-	if err != nil {
+	if err := checkKeyPairSize(key, ed25519.SeedSize); err != nil {
 		return nil, err
 	}
-	return ed25519.Sign(private, message), nil
+	return curve25519.Sign(key.Private, key.Public, message), nil
 }
 
 func (ed25519Scheme) verify(public, message, signature []byte) bool {
-	return ed25519.Verify(public, message, signature)
+	return curve25519.Verify(public, message, signature)
 }
 
 type ed448Scheme struct{}
@@ -134,11 +129,10 @@ func (ed448Scheme) validatePublicKey(public []byte) error {
 }
 
 func (ed448Scheme) sign(key KeyPair, message []byte) ([]byte, error) {
-	private, err := joinEdDSAKey(key, ed448.SeedSize)
-	if err != nil {
+	if err := checkKeyPairSize(key, ed448.SeedSize); err != nil {
 		return nil, err
 	}
-	return ed448.Sign(private, message, ""), nil
+	return ed448.Sign(slices.Concat(key.Private, key.Public), message, ""), nil
 }
 
 func (ed448Scheme) verify(public, message, signature []byte) bool {

@@ -1,0 +1,117 @@
+//go:build !purego
+
+package curve25519
+
+import (
+	"math/bits"
+	"sync"
+
+	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
+)
+
+const (
+	windowBits  = 4
+	windowCount = 8 * Size / windowBits
+	digitCount  = 1 << windowBits
+)
+
+// pointVector holds eight Edwards points in extended coordinates.
+type pointVector struct{ x, y, z, t vector }
+
+// addendVector holds y + x, y - x and 2*d*x*y of eight affine points.
+type addendVector [3]vector
+
+// tableWindow holds the addends of digit * 16^window * B, indexed by
+// coordinate, limb and digit.
+type tableWindow [3][limbCount][digitCount]uint64
+
+//go:noescape
+func addPoints(sum *pointVector, addend *addendVector)
+
+// selectAddends sets lane i to entry digits[i] of windows[i/lanesPerWindow], in
+// constant time. lanesPerWindow must be 1, 2, 4 or 8.
+//
+//go:noescape
+func selectAddends(addend *addendVector, windows *tableWindow, digits *[laneCount]byte, lanesPerWindow int)
+
+// twiceD holds 2*d = -2 * 121665 / 121666 in every lane.
+var twiceD = func() (v vector) {
+	d := new(field.Element).One()
+	d.Negate(d.Mult32(d.Invert(d.Mult32(d, 121666)), 2*121665))
+	for lane := range laneCount {
+		v.setLane(lane, d.Bytes())
+	}
+	return v
+}()
+
+// loadBaseTable builds the 120 KiB table on first use.
+var loadBaseTable = sync.OnceValue(func() *[windowCount]tableWindow {
+	table, windowBase := new([windowCount]tableWindow), edwards25519.NewGeneratorPoint()
+	for window := range table {
+		multiple := edwards25519.NewIdentityPoint()
+		for firstDigit := 0; firstDigit < digitCount; firstDigit += laneCount {
+			var points pointVector
+			for lane := range laneCount {
+				points.setLane(lane, multiple)
+				multiple.Add(multiple, windowBase)
+			}
+			table[window].storePoints(firstDigit, &points)
+		}
+		windowBase = multiple
+	}
+	return table
+})
+
+func (w *tableWindow) storePoints(firstDigit int, points *pointVector) {
+	inverse := points.z
+	inverse.invert()
+	for coordinate, term := range points.computeAddend() {
+		multiplyVectors(&term, &term, &inverse)
+		for limb := range term {
+			copy(w[coordinate][limb][firstDigit:], term[limb][:])
+		}
+	}
+}
+
+func (p *pointVector) setLane(lane int, point *edwards25519.Point) {
+	x, y, z, t := point.ExtendedCoordinates()
+	p.x.setLane(lane, x.Bytes())
+	p.y.setLane(lane, y.Bytes())
+	p.z.setLane(lane, z.Bytes())
+	p.t.setLane(lane, t.Bytes())
+}
+
+// computeAddend returns the addend of p, multiplied by p.z.
+func (p *pointVector) computeAddend() (addend addendVector) {
+	addAndSubtractVectors(&addend[0], &addend[1], &p.y, &p.x)
+	multiplyVectors(&addend[2], &p.t, &twiceD)
+	return addend
+}
+
+// multiplyBase returns scalars[i] * B in lane i, in constant time. Fewer than
+// eight scalars are split over the idle lanes, whose sums are added at the end.
+func multiplyBase(scalars [][Size]byte) pointVector {
+	table, lanesPerWindow := loadBaseTable(), 1<<bits.Len(uint(len(scalars)-1))
+	var digits [windowCount * laneCount]byte
+	for lane := range scalars {
+		for i, value := range &scalars[lane] {
+			digits[2*i*lanesPerWindow+lane] = value % digitCount
+			digits[(2*i+1)*lanesPerWindow+lane] = value / digitCount
+		}
+	}
+	sum := pointVector{y: ones, z: ones}
+	var addend addendVector
+	for window := 0; window < windowCount; window += laneCount / lanesPerWindow {
+		selectAddends(&addend, &table[window], (*[laneCount]byte)(digits[window*lanesPerWindow:]), lanesPerWindow)
+		addPoints(&sum, &addend)
+	}
+	for distance := laneCount / 2; distance >= lanesPerWindow; distance /= 2 {
+		upper := pointVector{sum.x.shiftLanes(distance), sum.y.shiftLanes(distance), sum.z.shiftLanes(distance), sum.t.shiftLanes(distance)}
+		// The general addition differs from the affine one only in D = 2 * Z1 * Z2.
+		addend = upper.computeAddend()
+		multiplyVectors(&sum.z, &sum.z, &upper.z)
+		addPoints(&sum, &addend)
+	}
+	return sum
+}
