@@ -138,11 +138,15 @@ func importSecret(target *ciphersuite.Suite, source []byte, label string, contex
 	return target.ExpandWithLabel(target.Extract(nil, source), label, context, target.HashSize())
 }
 
-// cloneForTransfer returns a snapshot of e for a device that is not its member.
-func (e *Epoch) cloneForTransfer() *Epoch {
+func (e *Epoch) clone() *Epoch {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	copied := &Epoch{epochConstants: e.epochConstants, credential: e.credential, tree: e.tree.clone(), keyPackages: maps.Clone(e.keyPackages)}
+	return &Epoch{epochConstants: e.epochConstants, credential: e.credential, tree: e.tree.clone(), keyPackages: maps.Clone(e.keyPackages)}
+}
+
+// cloneForTransfer returns a snapshot of e for a device that is not its member.
+func (e *Epoch) cloneForTransfer() *Epoch {
+	copied := e.clone()
 	copied.ownIndex = mls.NoLeaf
 	return copied
 }

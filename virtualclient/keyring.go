@@ -58,6 +58,15 @@ func NewKeyring(outerConfig *mls.Config) *Keyring {
 	return &Keyring{config: outerConfig, epochs: map[string]*Epoch{}, storedIDs: map[string]bool{}}
 }
 
+// Clone returns an independent copy of the keyring, none of which counts as saved.
+func (k *Keyring) Clone() *Keyring {
+	copied := NewKeyring(k.config)
+	for _, epoch := range k.Epochs() {
+		copied.AddEpoch(epoch.clone())
+	}
+	return copied
+}
+
 // AddEpoch takes ownership of epoch. It does nothing if epoch is nil or its ID
 // is known, so a replay cannot restore consumed secrets.
 func (k *Keyring) AddEpoch(epoch *Epoch) {

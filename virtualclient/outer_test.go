@@ -48,7 +48,9 @@ func TestOwnCommitIsReproducibleUntilConsumed(t *testing.T) {
 	if !bytes.Equal(processed.Group.MarshalState(), commit.Group.MarshalState()) {
 		t.Fatal("state after processing the own commit differs from the state after creating it")
 	}
+	clone := phone.keyring.Clone()
 	phone.keyring.Consume(processed.Operation)
+	requireSameEpoch(t, commit.Group, mustSucceed(clone.ProcessCommit(shared, commit.Message, nil)).Group)
 	phone.saveAndReload(t)
 	_, err := phone.keyring.ProcessCommit(shared, commit.Message, nil)
 	requireError(t, err, ErrGenerationConsumed)

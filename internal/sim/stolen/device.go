@@ -1,0 +1,112 @@
+// Package stolen is the simulator's model of a stolen device: a copy of one
+// device's secrets that ignores the SDK's rules and never deletes a key.
+//
+// During a run, Perform sends the requests of a workload's stolen_device_actions
+// to the simulated cluster. After the run, ReadAccountLog and ReadGroupLog give
+// the copy every log record and report which epochs its keys yield (P3).
+package stolen
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// Caller makes one attempt at a request in a session of the stolen device. It
+// returns a refusal as an error and must be safe for concurrent use.
+type Caller interface {
+	Call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error)
+}
+
+// Config describes a stolen device.
+type Config struct {
+	// Secrets is the copy of the device's state. The Device takes ownership of it.
+	Secrets *device.Secrets
+	// Caller is needed only by Perform.
+	Caller Caller
+	// Seed selects the groups that an action applies to.
+	Seed uint64
+	// SiblingKeys lists the device keys that the revoke_owner action names.
+	SiblingKeys [][]byte
+}
+
+// Device holds every secret that the stolen device ever had. ReadGroupLog may
+// run concurrently for different groups; all other calls must be sequential.
+type Device struct {
+	config Config
+	random *rand.Rand
+	// keyrings[0] is that of config.Secrets. AddState appends the others.
+	keyrings []*virtualclient.Keyring
+
+	inner           *virtualclient.InnerGroup
+	accountSequence uint64
+	// innerStates also holds the results of commits that may have been refused.
+	innerStates []*virtualclient.Transition
+
+	groupsMutex sync.Mutex
+	groups      map[device.GroupID]*heldGroup
+
+	unreservedGenerationCount atomic.Uint32
+	exhaustiveTrialCount      atomic.Int64
+}
+
+// heldGroup is what the device holds of one outer group.
+type heldGroup struct {
+	id device.GroupID
+	// current is the state at log position sequence.
+	current  *mls.Group
+	sequence uint64
+	// proposals holds the log's proposals since the last commit.
+	proposals []*mls.Message
+	// accepted holds states that are known to be in the log, and attempted holds
+	// the results of the device's own commits.
+	accepted, attempted []*mls.Group
+}
+
+// Load returns a device that holds config.Secrets.
+func Load(config Config) (*Device, error) {
+	d := &Device{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), groups: map[device.GroupID]*heldGroup{}}
+	if err := d.AddState(config.Secrets); err != nil {
+		return nil, err
+	}
+	d.inner, d.accountSequence = config.Secrets.Inner, config.Secrets.AccountSequence
+	return d, nil
+}
+
+// AddState adds a later copy of the same device, whose keys then count as held.
+func (d *Device) AddState(secrets *device.Secrets) error {
+	if secrets == nil || secrets.Inner == nil || secrets.Keyring == nil || secrets.Keyring.Current() == nil {
+		return errors.New("stolen: secrets have no inner group or derivation epoch")
+	}
+	d.keyrings = append(d.keyrings, secrets.Keyring)
+	d.innerStates = append(d.innerStates, &virtualclient.Transition{Inner: secrets.Inner})
+	for id, state := range secrets.Groups {
+		if state.Group != nil {
+			d.getGroup(id).addAcceptedState(state.Group, state.Sequence)
+		}
+	}
+	return nil
+}
+
+func (d *Device) getGroup(id device.GroupID) *heldGroup {
+	d.groupsMutex.Lock()
+	defer d.groupsMutex.Unlock()
+	if d.groups[id] == nil {
+		d.groups[id] = &heldGroup{id: id}
+	}
+	return d.groups[id]
+}
+
+func (g *heldGroup) addAcceptedState(state *mls.Group, sequence uint64) {
+	g.accepted = append(g.accepted, state)
+	if sequence >= g.sequence {
+		g.current, g.sequence, g.proposals = state, sequence, nil
+	}
+}

@@ -1,0 +1,174 @@
+package stolen
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// MessageText starts the plaintext of every message of the send action. A
+// random suffix makes each plaintext unique.
+const MessageText = "message from the stolen device"
+
+// syncGroup applies the log up to the first commit that the device cannot follow.
+func (d *Device) syncGroup(ctx context.Context, group *heldGroup) {
+	for {
+		page := d.tryRequest(ctx, &korvelv1.Request{GroupId: group.id[:], Body: &korvelv1.Request_Fetch{
+			Fetch: &korvelv1.FetchRequest{AfterSequence: group.sequence},
+		}}).GetFetch()
+		for _, record := range page.GetRecords() {
+			if !d.applyGroupRecord(group, record) {
+				return
+			}
+			group.sequence = record.Sequence
+		}
+		if len(page.GetRecords()) == 0 || group.sequence >= page.HeadSequence {
+			return
+		}
+	}
+}
+
+func (d *Device) applyGroupRecord(group *heldGroup, record *korvelv1.Record) bool {
+	commit, proposals, err := collectHandshake(record, &group.proposals)
+	if commit == nil {
+		if record.Kind == korvelv1.Record_MESSAGE && record.User == d.config.Secrets.User {
+			group.advanceSendingRatchet(record.Body)
+		}
+		return err == nil
+	}
+	processed, err := d.keyrings[0].ProcessCommit(group.current, commit, proposals)
+	if err != nil {
+		if processed.Group = findResult(group.attempted, commit); processed.Group == nil {
+			return false
+		}
+	}
+	group.addAcceptedState(processed.Group, record.Sequence)
+	return true
+}
+
+// advanceSendingRatchet decrypts a sibling's message, so that the next message
+// is not refused merely for its generation ID.
+func (g *heldGroup) advanceSendingRatchet(body []byte) {
+	if message, err := mls.ParseMessage(body); err == nil {
+		if next, _, err := g.current.Decrypt(message); err == nil {
+			g.current = next
+		}
+	}
+}
+
+func (r *actionRun) sendMessage(ctx context.Context, group *heldGroup) error {
+	plaintext := []byte(MessageText + " " + rand.Text())
+	next, encrypted, err := r.keyrings[0].Encrypt(group.current, plaintext, nil)
+	if errors.Is(err, virtualclient.ErrNotEpochMember) {
+		// That rule is a policy of the SDK: the device holds the message keys.
+		encrypted = &virtualclient.Encrypted{GenerationID: group.current.Context().Suite.RandomSecret()}
+		next, encrypted.Encrypted, err = group.current.Encrypt(plaintext, nil, mls.EncryptOptions{})
+	}
+	if err != nil {
+		return err
+	}
+	group.current = next
+	r.submitWrite(ctx, &korvelv1.Request{GroupId: group.id[:], Body: &korvelv1.Request_Send{Send: &korvelv1.SendRequest{
+		Message: encrypted.Message.Marshal(), GenerationId: encrypted.GenerationID, AfterSequence: group.sequence,
+	}}})
+	return nil
+}
+
+func (r *actionRun) submitCommit(ctx context.Context, group *heldGroup, result *mls.CommitResult) {
+	group.attempted = append(group.attempted, result.Group)
+	r.submitWrite(ctx, &korvelv1.Request{GroupId: group.id[:], Body: &korvelv1.Request_Commit{Commit: &korvelv1.CommitRequest{
+		Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal(), AfterSequence: group.sequence,
+	}}})
+}
+
+func (r *actionRun) commitDerivedLeaf(ctx context.Context, group *heldGroup) error {
+	committed, err := r.keyrings[0].Commit(r.takeGeneration(ctx, virtualclient.OperationLeafNode), group.current, mls.CommitOptions{})
+	if err == nil {
+		r.submitCommit(ctx, group, committed.CommitResult)
+	}
+	return err
+}
+
+// commitRandomLeaf installs leaf and path keys that no sibling can derive.
+func (r *actionRun) commitRandomLeaf(ctx context.Context, group *heldGroup) error {
+	return r.commitFromState(ctx, group, group.current)
+}
+
+// commitWrongConfirmationTag sends a commit that passes the service's public
+// validation but that no member can follow, because its init secret is random.
+func (r *actionRun) commitWrongConfirmationTag(ctx context.Context, group *heldGroup) error {
+	groupContext, secrets := group.current.Context(), group.current.ExportSecrets()
+	secrets.InitSecret = groupContext.Suite.RandomSecret()
+	corrupted, err := mls.ImportGroup(r.config.Secrets.Config, groupContext, group.current.Tree(), secrets)
+	if err != nil {
+		return err
+	}
+	return r.commitFromState(ctx, group, corrupted)
+}
+
+func (r *actionRun) commitFromState(ctx context.Context, group *heldGroup, state *mls.Group) error {
+	result, err := state.Commit(mls.CommitOptions{})
+	if err == nil {
+		r.submitCommit(ctx, group, result)
+	}
+	return err
+}
+
+func (r *actionRun) commitExternally(ctx context.Context, group *heldGroup) error {
+	public, err := r.findPublicGroup(ctx, group)
+	if err != nil {
+		return err
+	}
+	committed, err := r.keyrings[0].CommitExternally(r.takeGeneration(ctx, virtualclient.OperationLeafNode), public)
+	if err == nil {
+		r.submitCommit(ctx, group, committed.CommitResult)
+	}
+	return err
+}
+
+// findPublicGroup returns the service's public state or, if that is refused, the
+// last one held. The result validates no credential, so that it is the service
+// and not the local MLS code that refuses a commit with a superseded one.
+func (d *Device) findPublicGroup(ctx context.Context, group *heldGroup) (*mls.PublicGroup, error) {
+	config := &mls.Config{Identity: d.config.Secrets.Config.Identity}
+	published := d.tryRequest(ctx, &korvelv1.Request{GroupId: group.id[:], Body: &korvelv1.Request_GetGroupInfo{
+		GetGroupInfo: &korvelv1.GetGroupInfoRequest{},
+	}}).GetGroupInfo()
+	if published != nil {
+		return parsePublicGroup(config, published.GroupInfo, published.Tree)
+	}
+	info, err := group.current.SignGroupInfo(mls.GroupInfoOptions{})
+	if err != nil {
+		return nil, err
+	}
+	return mls.NewPublicGroup(config, info, group.current.Tree())
+}
+
+// createGroup creates a group with the GroupContext extensions of template.
+func (r *actionRun) createGroup(ctx context.Context, template *heldGroup) error {
+	const creationSequence = 1
+	id := device.NewGroupID()
+	created, err := r.keyrings[0].CreateGroup(r.takeGeneration(ctx, virtualclient.OperationKeyPackage), id[:], template.current.Context().Extensions)
+	if err != nil {
+		return err
+	}
+	info, err := created.Group.SignGroupInfo(mls.GroupInfoOptions{})
+	if err != nil {
+		return err
+	}
+	tree, err := created.Group.Tree().Marshal()
+	if err != nil {
+		return err
+	}
+	if r.submitWrite(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_CreateGroup{
+		CreateGroup: &korvelv1.CreateGroupRequest{GroupInfo: info.Marshal(), Tree: tree},
+	}}) {
+		r.getGroup(id).addAcceptedState(created.Group, creationSequence)
+	}
+	return nil
+}

@@ -1,0 +1,212 @@
+package stolen
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// Exposure is what a stolen device learns from one group's log.
+type Exposure struct {
+	// HasEpoch reports whether any epoch of the group is exposed.
+	HasEpoch bool
+	// HighestEpoch is the last epoch whose member state, commit secret, or
+	// leaf's derivation epoch the device obtains.
+	HighestEpoch uint64
+	// DecryptedSequences lists the probes that the device decrypts.
+	DecryptedSequences []uint64
+}
+
+// ReadGroupLog gives the device a group's records, which must include every
+// commit after its first state, and the material of joins after the copy.
+func (d *Device) ReadGroupLog(groupID []byte, records []*korvelv1.Record, joins []*korvelv1.GetJoinResponse, probeSequences []uint64) (Exposure, error) {
+	if len(groupID) != len(device.GroupID{}) {
+		return Exposure{}, fmt.Errorf("stolen: group ID %x has an invalid length", groupID)
+	}
+	group := d.getGroup(device.GroupID(groupID))
+	states := slices.Clone(group.accepted)
+	for _, join := range joins {
+		for _, keyring := range d.keyrings {
+			if state, err := d.deriveJoin(keyring, join); err == nil {
+				states = append(states, state)
+			}
+		}
+	}
+	if len(states) == 0 {
+		return Exposure{}, nil
+	}
+	first := slices.MinFunc(states, compareEpochs)
+	replay := groupReplay{device: d, states: slices.Concat(states, group.attempted)}
+	replay.search = newKeySearch(d, first, replay.states)
+	replay.exposure = Exposure{HasEpoch: true, HighestEpoch: slices.MaxFunc(states, compareEpochs).Epoch()}
+	for _, record := range records {
+		if err := replay.readRecord(record, slices.Contains(probeSequences, record.Sequence)); err != nil {
+			return Exposure{}, fmt.Errorf("stolen: group %x, record %d: %w", groupID, record.Sequence, err)
+		}
+	}
+	return replay.exposure, nil
+}
+
+func compareEpochs(a, b *mls.Group) int { return cmp.Compare(a.Epoch(), b.Epoch()) }
+
+// groupReplay is the state of one ReadGroupLog call.
+type groupReplay struct {
+	device    *Device
+	search    *keySearch
+	states    []*mls.Group
+	proposals []*mls.Message
+	exposure  Exposure
+}
+
+func (r *groupReplay) readRecord(record *korvelv1.Record, isProbe bool) error {
+	if isProbe {
+		return r.readProbe(record)
+	}
+	commit, proposals, err := collectHandshake(record, &r.proposals)
+	if err != nil || commit == nil || record.Epoch < r.search.public.Epoch() {
+		return err
+	}
+	isExposed := true
+	if state := r.deriveState(commit, proposals); state != nil {
+		r.states = append(r.states, state)
+		r.search.adoptState(state)
+	} else {
+		summary, isSecretKnown, err := r.search.searchCommit(commit, proposals)
+		if err != nil {
+			return err
+		}
+		isExposed = isSecretKnown || slices.ContainsFunc(slices.Concat(summary.Added, summary.Updated), r.usesHeldDerivationEpoch)
+	}
+	if isExposed {
+		r.exposure.HighestEpoch = max(r.exposure.HighestEpoch, record.Epoch+1)
+	}
+	return nil
+}
+
+func (r *groupReplay) usesHeldDerivationEpoch(change mls.LeafChange) bool {
+	id, err := virtualclient.LeafEpochID(change.New)
+	return err == nil && r.device.holdsDerivationEpoch(id)
+}
+
+// deriveState returns the member state after commit, or nil.
+func (r *groupReplay) deriveState(commit *mls.Message, proposals []*mls.Message) *mls.Group {
+	for _, keyring := range r.device.keyrings {
+		if r.search.state != nil {
+			if processed, err := keyring.ProcessCommit(r.search.state, commit, proposals); err == nil {
+				return processed.Group
+			}
+		}
+		if commit.Public.Sender.Type == mls.SenderNewMemberCommit {
+			if processed, err := keyring.JoinFromExternalCommit(r.search.public, commit); err == nil {
+				return processed.Group
+			}
+		}
+	}
+	return findResult(r.states, commit)
+}
+
+func findResult(states []*mls.Group, commit *mls.Message) *mls.Group {
+	for _, state := range states {
+		if isResultOf(state, commit) {
+			return state
+		}
+	}
+	return nil
+}
+
+func (r *groupReplay) readProbe(record *korvelv1.Record) error {
+	message, err := mls.ParseMessage(record.Body)
+	if err != nil {
+		return err
+	}
+	for _, state := range r.states {
+		if _, _, err := state.Decrypt(message); err == nil {
+			r.exposure.DecryptedSequences = append(r.exposure.DecryptedSequences, record.Sequence)
+			break
+		}
+	}
+	return nil
+}
+
+// collectHandshake adds the proposals of record to pending. For a commit it
+// returns the commit with all proposals of its epoch, and empties pending.
+func collectHandshake(record *korvelv1.Record, pending *[]*mls.Message) (commit *mls.Message, proposals []*mls.Message, err error) {
+	if record.Kind != korvelv1.Record_COMMIT && record.Kind != korvelv1.Record_PROPOSAL {
+		return nil, nil, nil
+	}
+	for _, body := range append(slices.Clone(record.Proposals), record.Body) {
+		message, err := parseHandshake(body)
+		if err != nil {
+			return nil, nil, err
+		}
+		if message.Public.Commit != nil {
+			proposals, *pending = *pending, nil
+			return message, proposals, nil
+		}
+		*pending = append(*pending, message)
+	}
+	return nil, nil, nil
+}
+
+// deriveJoin returns the member state that the join material yields with keyring.
+func (d *Device) deriveJoin(keyring *virtualclient.Keyring, join *korvelv1.GetJoinResponse) (*mls.Group, error) {
+	if join.Kind == korvelv1.GetJoinResponse_WELCOME {
+		return d.deriveWelcomeJoin(keyring, join)
+	}
+	public, err := parsePublicGroup(d.config.Secrets.Config, join.GroupInfo, join.Tree)
+	if err != nil {
+		return nil, err
+	}
+	if join.Kind == korvelv1.GetJoinResponse_CREATION {
+		return getJoinedGroup(keyring.JoinCreatedGroup(public))
+	}
+	commit, err := parseHandshake(join.Message)
+	if err != nil {
+		return nil, err
+	}
+	processed, err := keyring.JoinFromExternalCommit(public, commit)
+	return processed.Group, err
+}
+
+func (d *Device) deriveWelcomeJoin(keyring *virtualclient.Keyring, join *korvelv1.GetJoinResponse) (*mls.Group, error) {
+	message, err := mls.ParseMessage(join.Message)
+	if err != nil {
+		return nil, err
+	}
+	if message.Welcome == nil {
+		return nil, fmt.Errorf("%w: join message is not a Welcome", mls.ErrMalformed)
+	}
+	opened, err := keyring.OpenWelcome(message.Welcome)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := mls.ParseTree(d.config.Secrets.Config, &opened.GroupInfo.Context, join.Tree)
+	if err != nil {
+		return nil, err
+	}
+	return getJoinedGroup(opened.Join(tree))
+}
+
+func getJoinedGroup(joined *virtualclient.Joined, err error) (*mls.Group, error) {
+	if err != nil {
+		return nil, err
+	}
+	return joined.Group, nil
+}
+
+func parsePublicGroup(config *mls.Config, groupInfo, ratchetTree []byte) (*mls.PublicGroup, error) {
+	info, err := mls.ParseGroupInfo(groupInfo)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := mls.ParseTree(config, &info.Context, ratchetTree)
+	if err != nil {
+		return nil, err
+	}
+	return mls.NewPublicGroup(config, info, tree)
+}
