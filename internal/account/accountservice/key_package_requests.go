@@ -60,7 +60,9 @@ func (c deviceCall) claimKeyPackage(request *korvelv1.ClaimKeyPackageRequest) (*
 }
 
 func (c deviceCall) uploadKeyPackages(request *korvelv1.UploadKeyPackagesRequest) (*korvelv1.Response, error) {
+	c.uploadSlots <- struct{}{}
 	upload, err := c.admitter.AdmitUpload(c.caller.User, request, time.Now())
+	<-c.uploadSlots
 	if err == nil {
 		_, err = c.proposeAsCaller(&accountpb.Command{Body: &accountpb.Command_Upload{Upload: upload}})
 	}

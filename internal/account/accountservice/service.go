@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -69,8 +70,9 @@ func NewFactory(config Config) shard.ServiceFactory {
 		config.WakeDevices = func(Wake) {}
 	}
 	admitter, claims := &account.Admitter{Issuer: config.Issuer, KeySet: config.KeySet}, newClaimLimiter()
+	uploadSlots := make(chan struct{}, runtime.GOMAXPROCS(0))
 	return func(replica shard.Replica, router shard.Router) shard.Service {
-		return &service{config: config, admitter: admitter, claims: claims, replica: replica, router: router}
+		return &service{config: config, admitter: admitter, claims: claims, uploadSlots: uploadSlots, replica: replica, router: router}
 	}
 }
 
@@ -80,6 +82,8 @@ type service struct {
 	claims   *claimLimiter
 	replica  shard.Replica
 	router   shard.Router
+	// uploadSlots bounds the node's concurrent KeyPackage verifications, which would delay Raft.
+	uploadSlots chan struct{}
 
 	mutex  sync.Mutex
 	leader *leader

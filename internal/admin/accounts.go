@@ -1,0 +1,163 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"korvel.example/korvel/internal/account"
+	"korvel.example/korvel/internal/account/accountservice"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	defaultPageSize = 100
+	// MaxPageSize bounds the limit field of a request.
+	MaxPageSize = 1000
+
+	maxConcurrentShardCalls = 32
+)
+
+// authorizeCaller returns the identity under which the call's administrator acts on user.
+func (s *Server) authorizeCaller(ctx context.Context, user string) (*servicepb.Caller, error) {
+	administrator, err := s.AuthenticateCall(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &servicepb.Caller{User: user, Administrator: administrator}, convertServiceError(account.CheckUser(user))
+}
+
+func (s *Server) locateAccount(user string) shard.ID {
+	return servicepb.LocateAccount(s.config.Router.Layout(), user)
+}
+
+// checkResponse converts the failure of a call, or the refusal in its response.
+func checkResponse(response *korvelv1.Response, err error) error {
+	if refusal := response.GetError(); refusal != nil {
+		err = refusal
+	}
+	return convertServiceError(err)
+}
+
+func (s *Server) callAccount(ctx context.Context, user string, request *korvelv1.Request) (*korvelv1.Response, error) {
+	caller, err := s.authorizeCaller(ctx, user)
+	if err != nil {
+		return nil, err
+	}
+	response, err := servicepb.ServeDevice.Call(ctx, s.config.Router, s.locateAccount(user), &servicepb.DeviceRequest{Caller: caller, Request: request})
+	return response, checkResponse(response, err)
+}
+
+// RevokeDevice implements korvelv1.AdminServer.
+func (s *Server) RevokeDevice(ctx context.Context, request *korvelv1.RevokeDeviceRequest) (*korvelv1.RevocationStatus, error) {
+	body := &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: request.DeviceKey}}
+	if _, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: body}); err != nil {
+		return nil, err
+	}
+	return s.GetRevocation(ctx, &korvelv1.GetDeviceRevocationRequest{User: request.User, DeviceKey: request.DeviceKey})
+}
+
+// GetRevocation implements korvelv1.AdminServer.
+func (s *Server) GetRevocation(ctx context.Context, request *korvelv1.GetDeviceRevocationRequest) (*korvelv1.RevocationStatus, error) {
+	body := &korvelv1.Request_GetRevocation{GetRevocation: &korvelv1.GetRevocationRequest{DeviceKey: request.DeviceKey, ListPending: request.ListPending}}
+	response, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: body})
+	return response.GetRevocation(), err
+}
+
+// GetAccount implements korvelv1.AdminServer.
+func (s *Server) GetAccount(ctx context.Context, request *korvelv1.GetAccountRequest) (*korvelv1.AccountSummary, error) {
+	if _, err := s.authorizeCaller(ctx, request.User); err != nil {
+		return nil, err
+	}
+	summary, err := accountservice.GetAccount.Call(ctx, s.config.Router, s.locateAccount(request.User), request)
+	if err == nil && summary.User == "" {
+		return nil, status.Errorf(codes.NotFound, "user %q has no account", request.User)
+	}
+	return summary, convertServiceError(err)
+}
+
+// DeactivateAccount implements korvelv1.AdminServer.
+func (s *Server) DeactivateAccount(ctx context.Context, request *korvelv1.DeactivateAccountRequest) (*korvelv1.AccountSummary, error) {
+	caller, err := s.authorizeCaller(ctx, request.User)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkResponse(accountservice.DeactivateAccount.Call(ctx, s.config.Router, s.locateAccount(request.User), caller)); err != nil {
+		return nil, err
+	}
+	return s.GetAccount(ctx, &korvelv1.GetAccountRequest{User: request.User})
+}
+
+// FindUsers implements korvelv1.AdminServer.
+func (s *Server) FindUsers(ctx context.Context, request *korvelv1.FindUsersRequest) (*korvelv1.FindUsersResponse, error) {
+	if err := s.checkListRequest(ctx, request, &request.Limit); err != nil {
+		return nil, err
+	}
+	users, err := mergePages(s.config.Router.Layout().ListShards(shard.KindAccount), request.Limit, cmp.Compare, func(id shard.ID) ([]string, error) {
+		response, err := accountservice.FindUsers.Call(ctx, s.config.Router, id, request)
+		return response.GetUsers(), err
+	})
+	return &korvelv1.FindUsersResponse{Users: users}, err
+}
+
+// ReadAuditLog implements korvelv1.AdminServer.
+func (s *Server) ReadAuditLog(ctx context.Context, request *korvelv1.ReadAuditLogRequest) (*korvelv1.ReadAuditLogResponse, error) {
+	if err := s.checkListRequest(ctx, request, &request.Limit); err != nil {
+		return nil, err
+	}
+	ids := s.config.Router.Layout().ListShards(shard.KindAccount)
+	if request.User != "" {
+		if err := account.CheckUser(request.User); err != nil {
+			return nil, convertServiceError(err)
+		}
+		ids = []shard.ID{s.locateAccount(request.User)}
+	}
+	compareDescending := func(a, b *korvelv1.AuditEntry) int { return bytes.Compare(b.Cursor, a.Cursor) }
+	entries, err := mergePages(ids, request.Limit, compareDescending, func(id shard.ID) ([]*korvelv1.AuditEntry, error) {
+		response, err := accountservice.ReadAuditLog.Call(ctx, s.config.Router, id, request)
+		return response.GetEntries(), err
+	})
+	return &korvelv1.ReadAuditLogResponse{Entries: entries}, err
+}
+
+// checkListRequest authenticates a call that goes to every shard, and sets its default limit.
+func (s *Server) checkListRequest(ctx context.Context, request interface{ SizeVT() int }, limit *uint32) error {
+	const maxRequestBytes = 1024
+	if _, err := s.AuthenticateCall(ctx); err != nil {
+		return err
+	}
+	if *limit = cmp.Or(*limit, defaultPageSize); *limit > MaxPageSize {
+		return status.Errorf(codes.InvalidArgument, "limit is %d, the maximum is %d", *limit, MaxPageSize)
+	}
+	if size := request.SizeVT(); size > maxRequestBytes {
+		return status.Errorf(codes.InvalidArgument, "request has %d bytes, the maximum is %d", size, maxRequestBytes)
+	}
+	return nil
+}
+
+// mergePages returns the first limit elements of the shards' pages. It fails if any shard does,
+// because a partial list would read as complete.
+func mergePages[T any](ids []shard.ID, limit uint32, compare func(a, b T) int, readPage func(shard.ID) ([]T, error)) ([]T, error) {
+	pages := make([][]T, len(ids))
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentShardCalls)
+	for index, id := range ids {
+		calls.Go(func() (err error) {
+			pages[index], err = readPage(id)
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, convertServiceError(err)
+	}
+	merged := slices.Concat(pages...)
+	slices.SortFunc(merged, compare)
+	return merged[:min(len(merged), int(limit))], nil
+}

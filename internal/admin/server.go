@@ -1,0 +1,109 @@
+// Package admin serves the help desk: the Admin gRPC service and the web console on top of it.
+package admin
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"korvel.example/korvel/internal/cluster"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// Config holds what a Server needs from its node.
+type Config struct {
+	Router           shard.Router
+	SignIn           *signin.Verifier
+	GetClusterStatus func(context.Context) cluster.Status
+}
+
+// Server implements korvelv1.AdminServer. It holds no state, so any node can serve any call.
+type Server struct {
+	korvelv1.UnimplementedAdminServer
+	config Config
+}
+
+// NewServer returns a Server.
+func NewServer(config Config) *Server { return &Server{config: config} }
+
+// AttachToken returns a context whose Admin calls carry an administrator's ID token.
+func AttachToken(ctx context.Context, idToken string) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+idToken)
+}
+
+// AuthenticateCall returns the name of the administrator whose token the call carries, or a gRPC
+// status error.
+func (s *Server) AuthenticateCall(ctx context.Context) (string, error) {
+	values := metadata.ValueFromIncomingContext(ctx, "authorization")
+	if len(values) != 1 || !strings.HasPrefix(values[0], "Bearer ") {
+		return "", status.Error(codes.Unauthenticated, "metadata authorization must hold one Bearer token")
+	}
+	identity, err := s.config.SignIn.VerifyAdministrator(ctx, strings.TrimPrefix(values[0], "Bearer "))
+	if err != nil {
+		return "", convertSignInError(err)
+	}
+	return identity.User, nil
+}
+
+func convertSignInError(err error) error {
+	switch {
+	case errors.Is(err, signin.ErrProviderUnavailable):
+		return status.Error(codes.Unavailable, err.Error())
+	case errors.Is(err, signin.ErrNotAdministrator):
+		return status.Error(codes.PermissionDenied, err.Error())
+	}
+	return status.Error(codes.Unauthenticated, err.Error())
+}
+
+// convertServiceError returns the gRPC status error for a refusal or a failure of a shard.
+func convertServiceError(err error) error {
+	if err == nil {
+		return nil
+	}
+	code, converted := codes.Internal, servicepb.ConvertError(err)
+	switch {
+	case converted.Code.IsRetryable():
+		code = codes.Unavailable
+	case converted.Code == korvelv1.Error_NOT_FOUND:
+		code = codes.NotFound
+	case converted.Code == korvelv1.Error_INVALID_ARGUMENT || converted.Code == korvelv1.Error_TOO_LARGE:
+		code = codes.InvalidArgument
+	}
+	return status.Error(code, converted.Message)
+}
+
+// GetSignInConfig implements korvelv1.AdminServer.
+func (s *Server) GetSignInConfig(context.Context, *korvelv1.GetSignInConfigRequest) (*korvelv1.SignInConfig, error) {
+	config := s.config.SignIn.Config()
+	return &korvelv1.SignInConfig{IssuerUrl: config.IssuerURL, ClientId: config.ClientID}, nil
+}
+
+// GetClusterHealth implements korvelv1.AdminServer.
+func (s *Server) GetClusterHealth(ctx context.Context, _ *korvelv1.GetClusterHealthRequest) (*korvelv1.ClusterHealth, error) {
+	if _, err := s.AuthenticateCall(ctx); err != nil {
+		return nil, err
+	}
+	clusterStatus := s.config.GetClusterStatus(ctx)
+	health := &korvelv1.ClusterHealth{Healthy: clusterStatus.Healthy}
+	for _, node := range clusterStatus.Nodes {
+		health.Nodes = append(health.Nodes, &korvelv1.ClusterHealth_Node{
+			Id: uint32(node.ID), Address: node.Address, Zone: node.Zone, Draining: node.Draining, GatewayOnly: node.GatewayOnly, Liveness: string(node.Liveness),
+			ReplicaCount: uint32(node.ReplicaCount), LeaderCount: uint32(node.LeaderCount),
+		})
+	}
+	for _, shardStatus := range clusterStatus.Shards {
+		converted := &korvelv1.ClusterHealth_Shard{Id: shardStatus.Name, Leader: uint32(shardStatus.Leader), WaitReason: shardStatus.WaitReason}
+		for _, replica := range shardStatus.Replicas {
+			converted.Replicas = append(converted.Replicas, uint32(replica))
+		}
+		health.Shards = append(health.Shards, converted)
+	}
+	return health, nil
+}
