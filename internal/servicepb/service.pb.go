@@ -1212,6 +1212,225 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{20}
 }
 
+// StreamRequest opens, changes or keeps alive the push stream from a shard's leader to a gateway.
+type StreamRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StreamId uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// Counts the stream's requests. Number 0 opens the stream and has no topics.
+	RequestNumber     uint64 `protobuf:"varint,2,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
+	ReceivedPushCount uint64 `protobuf:"varint,3,opt,name=received_push_count,json=receivedPushCount,proto3" json:"received_push_count,omitempty"`
+	// Applied before subscribe.
+	UnsubscribeKeys [][]byte      `protobuf:"bytes,4,rep,name=unsubscribe_keys,json=unsubscribeKeys,proto3" json:"unsubscribe_keys,omitempty"`
+	Subscribe       *HeadsRequest `protobuf:"bytes,5,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StreamRequest) Reset() {
+	*x = StreamRequest{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamRequest) ProtoMessage() {}
+
+func (x *StreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
+func (*StreamRequest) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *StreamRequest) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *StreamRequest) GetRequestNumber() uint64 {
+	if x != nil {
+		return x.RequestNumber
+	}
+	return 0
+}
+
+func (x *StreamRequest) GetReceivedPushCount() uint64 {
+	if x != nil {
+		return x.ReceivedPushCount
+	}
+	return 0
+}
+
+func (x *StreamRequest) GetUnsubscribeKeys() [][]byte {
+	if x != nil {
+		return x.UnsubscribeKeys
+	}
+	return nil
+}
+
+func (x *StreamRequest) GetSubscribe() *HeadsRequest {
+	if x != nil {
+		return x.Subscribe
+	}
+	return nil
+}
+
+type StreamResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leader does not have the stream. The gateway opens another and subscribes again.
+	IsClosed bool `protobuf:"varint,1,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	// An encoded HeadsResponse, read after the subscriptions took effect.
+	Heads         []byte `protobuf:"bytes,2,opt,name=heads,proto3" json:"heads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamResponse) Reset() {
+	*x = StreamResponse{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamResponse) ProtoMessage() {}
+
+func (x *StreamResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamResponse.ProtoReflect.Descriptor instead.
+func (*StreamResponse) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *StreamResponse) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
+}
+
+func (x *StreamResponse) GetHeads() []byte {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
+
+// Push is one message of a stream.
+type Push struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ShardId  uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	StreamId uint64                 `protobuf:"varint,2,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// Counts the stream's pushes from 1. Zero closes the stream.
+	PushNumber    uint64            `protobuf:"varint,3,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
+	GroupEvents   []*GroupEvent     `protobuf:"bytes,4,rep,name=group_events,json=groupEvents,proto3" json:"group_events,omitempty"`
+	User          string            `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
+	AccountUpdate *v1.AccountUpdate `protobuf:"bytes,6,opt,name=account_update,json=accountUpdate,proto3" json:"account_update,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Push) Reset() {
+	*x = Push{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Push) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Push) ProtoMessage() {}
+
+func (x *Push) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Push.ProtoReflect.Descriptor instead.
+func (*Push) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Push) GetShardId() uint32 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *Push) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *Push) GetPushNumber() uint64 {
+	if x != nil {
+		return x.PushNumber
+	}
+	return 0
+}
+
+func (x *Push) GetGroupEvents() []*GroupEvent {
+	if x != nil {
+		return x.GroupEvents
+	}
+	return nil
+}
+
+func (x *Push) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Push) GetAccountUpdate() *v1.AccountUpdate {
+	if x != nil {
+		return x.AccountUpdate
+	}
+	return nil
+}
+
 var File_internal_servicepb_service_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_service_proto_rawDesc = "" +
@@ -1297,7 +1516,24 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x12readable_sequences\x18\x03 \x03(\x04R\x11readableSequences\"+\n" +
 	"\x0eRenewalRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\"\a\n" +
-	"\x05EmptyB*Z(korvel.example/korvel/internal/servicepbb\x06proto3"
+	"\x05Empty\"\xea\x01\n" +
+	"\rStreamRequest\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12%\n" +
+	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12.\n" +
+	"\x13received_push_count\x18\x03 \x01(\x04R\x11receivedPushCount\x12)\n" +
+	"\x10unsubscribe_keys\x18\x04 \x03(\fR\x0funsubscribeKeys\x12:\n" +
+	"\tsubscribe\x18\x05 \x01(\v2\x1c.korvel.service.HeadsRequestR\tsubscribe\"C\n" +
+	"\x0eStreamResponse\x12\x1b\n" +
+	"\tis_closed\x18\x01 \x01(\bR\bisClosed\x12\x14\n" +
+	"\x05heads\x18\x02 \x01(\fR\x05heads\"\xf3\x01\n" +
+	"\x04Push\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
+	"\tstream_id\x18\x02 \x01(\x04R\bstreamId\x12\x1f\n" +
+	"\vpush_number\x18\x03 \x01(\x04R\n" +
+	"pushNumber\x12=\n" +
+	"\fgroup_events\x18\x04 \x03(\v2\x1a.korvel.service.GroupEventR\vgroupEvents\x12\x12\n" +
+	"\x04user\x18\x05 \x01(\tR\x04user\x12?\n" +
+	"\x0eaccount_update\x18\x06 \x01(\v2\x18.korvel.v1.AccountUpdateR\raccountUpdateB*Z(korvel.example/korvel/internal/servicepbb\x06proto3"
 
 var (
 	file_internal_servicepb_service_proto_rawDescOnce sync.Once
@@ -1311,7 +1547,7 @@ func file_internal_servicepb_service_proto_rawDescGZIP() []byte {
 	return file_internal_servicepb_service_proto_rawDescData
 }
 
-var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_servicepb_service_proto_goTypes = []any{
 	(*Caller)(nil),              // 0: korvel.service.Caller
 	(*DeviceRequest)(nil),       // 1: korvel.service.DeviceRequest
@@ -1334,35 +1570,41 @@ var file_internal_servicepb_service_proto_goTypes = []any{
 	(*GroupHead)(nil),           // 18: korvel.service.GroupHead
 	(*RenewalRequest)(nil),      // 19: korvel.service.RenewalRequest
 	(*Empty)(nil),               // 20: korvel.service.Empty
-	(*v1.Request)(nil),          // 21: korvel.v1.Request
-	(*v1.Error)(nil),            // 22: korvel.v1.Error
-	(*v1.Membership)(nil),       // 23: korvel.v1.Membership
-	(*v1.Record)(nil),           // 24: korvel.v1.Record
-	(v1.Device_State)(0),        // 25: korvel.v1.Device.State
-	(*v1.AccountUpdate)(nil),    // 26: korvel.v1.AccountUpdate
+	(*StreamRequest)(nil),       // 21: korvel.service.StreamRequest
+	(*StreamResponse)(nil),      // 22: korvel.service.StreamResponse
+	(*Push)(nil),                // 23: korvel.service.Push
+	(*v1.Request)(nil),          // 24: korvel.v1.Request
+	(*v1.Error)(nil),            // 25: korvel.v1.Error
+	(*v1.Membership)(nil),       // 26: korvel.v1.Membership
+	(*v1.Record)(nil),           // 27: korvel.v1.Record
+	(v1.Device_State)(0),        // 28: korvel.v1.Device.State
+	(*v1.AccountUpdate)(nil),    // 29: korvel.v1.AccountUpdate
 }
 var file_internal_servicepb_service_proto_depIdxs = []int32{
 	0,  // 0: korvel.service.DeviceRequest.caller:type_name -> korvel.service.Caller
-	21, // 1: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
+	24, // 1: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
 	2,  // 2: korvel.service.PrepareJoin.attempt:type_name -> korvel.service.JoinAttempt
 	3,  // 3: korvel.service.PrepareJoinRequest.joins:type_name -> korvel.service.PrepareJoin
-	22, // 4: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
-	23, // 5: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
+	25, // 4: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
+	26, // 5: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
 	2,  // 6: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
 	6,  // 7: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
 	2,  // 8: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
-	24, // 9: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
+	27, // 9: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
 	12, // 10: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
-	22, // 11: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
-	25, // 12: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
+	25, // 11: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
+	28, // 12: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
 	15, // 13: korvel.service.HeadsRequest.topics:type_name -> korvel.service.Topic
 	18, // 14: korvel.service.HeadsResponse.groups:type_name -> korvel.service.GroupHead
-	26, // 15: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	29, // 15: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
+	16, // 16: korvel.service.StreamRequest.subscribe:type_name -> korvel.service.HeadsRequest
+	10, // 17: korvel.service.Push.group_events:type_name -> korvel.service.GroupEvent
+	29, // 18: korvel.service.Push.account_update:type_name -> korvel.v1.AccountUpdate
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_service_proto_init() }
@@ -1376,7 +1618,7 @@ func file_internal_servicepb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_servicepb_service_proto_rawDesc), len(file_internal_servicepb_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,54 @@
+// Command korvel runs delivery nodes and local clusters, and is the client for devices and administrators.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"korvel.example/korvel/internal/localcluster"
+)
+
+// exitCodeError is an error that chooses the exit code of the process.
+type exitCodeError interface {
+	error
+	ExitCode() int
+}
+
+func main() {
+	localcluster.RunNodeIfRequested()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal terminates the process immediately
+	err := newRootCommand().ExecuteContext(ctx)
+	if err == nil {
+		return
+	}
+	fmt.Fprintln(os.Stderr, "korvel:", err)
+	if coded, ok := errors.AsType[exitCodeError](err); ok {
+		os.Exit(coded.ExitCode())
+	}
+	os.Exit(1)
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "korvel",
+		Short:         "A replicated MLS delivery service with fast device revocation",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		root.Version = info.Main.Version
+	}
+	root.AddCommand(
+		newNodeCommand(),
+		newDevCommand(),
+	)
+	return root
+}

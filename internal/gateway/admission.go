@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"cmp"
+	"hash/maphash"
+	"sync/atomic"
+
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	maxSessionsPerDevice       = 16
+	maxSessionsPerConnection   = 16384
+	maxSubscriptionsPerSession = 32768
+	// requestOverheadBytes is charged for each request in addition to its size.
+	requestOverheadBytes = 4 << 10
+	// fairShareBytes is what a session may have in flight while the node is congested.
+	fairShareBytes   = 8 * requestOverheadBytes
+	groupBucketCount = 1 << 14
+)
+
+// Limits bounds the memory of a Gateway. A zero field takes the default in parentheses.
+type Limits struct {
+	// MaxConnections bounds the client connections (100,000).
+	MaxConnections int64 `toml:"max_connections,omitempty"`
+	// MaxSessions bounds the sessions of all connections (500,000).
+	MaxSessions int64 `toml:"max_sessions,omitempty"`
+	// MaxRequestBytes bounds the ordinary requests in flight (256 MiB). Requests with priority may
+	// use as much again.
+	MaxRequestBytes int64 `toml:"max_request_bytes,omitempty"`
+	// MaxOutputBytes is the unread output above which slow readers get smaller queues (256 MiB).
+	MaxOutputBytes int64 `toml:"max_output_bytes,omitempty"`
+}
+
+// WithDefaults returns l with every zero field set to its default.
+func (l Limits) WithDefaults() Limits {
+	return Limits{
+		MaxConnections:  cmp.Or(l.MaxConnections, 100_000),
+		MaxSessions:     cmp.Or(l.MaxSessions, 500_000),
+		MaxRequestBytes: cmp.Or(l.MaxRequestBytes, 256<<20),
+		MaxOutputBytes:  cmp.Or(l.MaxOutputBytes, 256<<20),
+	}
+}
+
+// usage is the cost, in bytes, of the requests in flight in one scope.
+type usage = atomic.Int64
+
+// admission sheds requests before they reach a shard. One session, one group and one unavailable
+// shard can each occupy only a fraction of the node's budget.
+type admission struct {
+	maxBytes int64
+	seed     maphash.Seed
+	node     usage
+	groups   [groupBucketCount]usage
+}
+
+// permit is the share of the budgets that one request holds. Unused scopes are nil.
+type permit struct {
+	cost                        int64
+	node, session, shard, group *usage
+}
+
+func (a *admission) newPermit(s *session, byteCount int) permit {
+	return permit{cost: int64(byteCount) + requestOverheadBytes, node: &a.node, session: &s.usage}
+}
+
+func (a *admission) getGroupUsage(id []byte) *usage {
+	return &a.groups[maphash.Bytes(a.seed, id)%groupBucketCount]
+}
+
+// findExhaustedScope returns the name of a scope that cannot take p, or "". A scope below its
+// limit takes a request of any size.
+func (a *admission) findExhaustedScope(p permit, hasPriority bool) string {
+	node, session := p.node.Load(), p.session.Load()
+	switch {
+	case hasPriority && session < a.maxBytes/4 && node < 2*a.maxBytes:
+		return ""
+	case session >= a.maxBytes/8, session >= fairShareBytes && node >= a.maxBytes/2:
+		return "session"
+	case p.group != nil && p.group.Load() >= a.maxBytes/32:
+		return "group"
+	case p.shard != nil && p.shard.Load() >= a.maxBytes/4:
+		return "shard"
+	case node >= a.maxBytes:
+		return "node"
+	}
+	return ""
+}
+
+func (p permit) release() { p.addUsage(-p.cost) }
+
+func (p permit) addUsage(delta int64) {
+	for _, scope := range [...]*usage{p.node, p.session, p.shard, p.group} {
+		if scope != nil {
+			scope.Add(delta)
+		}
+	}
+}
+
+// acquirePermit charges p to its scopes, or returns an OVERLOADED error.
+func (g *Gateway) acquirePermit(p permit, hasPriority bool) *korvelv1.Error {
+	if scope := g.admission.findExhaustedScope(p, hasPriority); scope != "" {
+		return g.shedRequest(scope, "the "+scope+" has too many requests in flight")
+	}
+	p.addUsage(p.cost)
+	return nil
+}
+
+// shedRequest counts a refusal and returns its error.
+func (g *Gateway) shedRequest(limit, message string) *korvelv1.Error {
+	g.metrics.shedRequests.WithLabelValues(limit).Inc()
+	return &korvelv1.Error{Code: korvelv1.Error_OVERLOADED, Message: message, RetryAfterMs: servicepb.OverloadRetryMilliseconds}
+}

@@ -1,0 +1,206 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// authenticationBytes is the cost of an authentication. It exceeds the size of the request, so that
+// a reconnect storm is shed before it causes subscriptions and synchronisation.
+const authenticationBytes = 28 << 10
+
+var (
+	errMalformedFrame = errors.New("malformed ClientFrame")
+	errSlowReader     = errors.New("the client reads too slowly")
+	errShuttingDown   = errors.New("the node is shutting down")
+)
+
+// Stream carries encoded frames. One ReadFrame and one WriteFrame may run concurrently. Both must
+// fail once Gateway.ServeStream has returned.
+type Stream interface {
+	// ReadFrame returns the next ClientFrame, which the gateway may retain.
+	ReadFrame() ([]byte, error)
+	// WriteFrame takes ownership of a ServerFrame. It blocks while the client does not read.
+	WriteFrame([]byte) error
+}
+
+// connection is one Stream and its sessions.
+type connection struct {
+	gateway      *Gateway
+	stream       Stream
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	serialNumber uint64
+	challenge    [32]byte
+	outbox       outbox
+	// sessions belongs to the goroutine that reads frames. An ended session stays until its ID is
+	// closed or reused, so that later requests get its cause.
+	sessions map[uint32]*session
+}
+
+// ServeStream serves the sessions of stream until it fails or the gateway closes.
+func (g *Gateway) ServeStream(stream Stream) error {
+	defer g.connectionCount.Add(-1)
+	if g.connectionCount.Add(1) > g.limits.MaxConnections {
+		return g.shedRequest("connections", fmt.Sprintf("the node has its maximum of %d connections", g.limits.MaxConnections))
+	}
+	if g.isDraining.Load() {
+		return errShuttingDown
+	}
+	c := &connection{gateway: g, stream: stream, serialNumber: g.serialNumber.Add(1), sessions: map[uint32]*session{}}
+	c.ctx, c.cancel = context.WithCancelCause(g.ctx)
+	c.outbox.connection = c
+	defer c.outbox.close()
+	rand.Read(c.challenge[:])
+	hello := g.buildHello()
+	hello.Challenge, hello.NodeId = c.challenge[:], uint64(g.router.NodeID())
+	c.outbox.sendField(fieldHello, encodeMessage(hello), nil)
+	go c.readFrames()
+	<-c.ctx.Done()
+	return context.Cause(c.ctx)
+}
+
+func (c *connection) readFrames() {
+	for c.ctx.Err() == nil {
+		frame, err := c.stream.ReadFrame()
+		if err != nil {
+			c.cancel(err)
+		} else if err := visitFields(frame, c.handleField); err != nil {
+			c.cancel(fmt.Errorf("%w: %w", errMalformedFrame, err))
+		}
+	}
+	for _, s := range c.sessions {
+		s.end(errSessionClosed)
+	}
+}
+
+func (c *connection) handleField(field wireField) error {
+	if field.number != fieldRequests {
+		return nil
+	}
+	r, err := parseRequest(field.bytes)
+	if err != nil {
+		return err
+	}
+	if refusal := c.handleRequest(r); refusal != nil {
+		c.outbox.sendError(r.id, refusal)
+	}
+	return c.ctx.Err()
+}
+
+// handleRequest starts serving r, or returns why it is refused.
+func (c *connection) handleRequest(r request) *korvelv1.Error {
+	s := c.sessions[r.sessionID]
+	switch {
+	case r.kind == nil:
+		return korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "the request's body is absent or of an unknown type")
+	case len(r.encoded) > r.kind.maxBytes:
+		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the %s request has %d bytes, the limit is %d", r.kind.name, len(r.encoded), r.kind.maxBytes)
+	case r.kind.name == "ping":
+		c.outbox.sendResponse(r.id, nil)
+		return nil
+	case r.kind.name == "close_session":
+		c.closeSession(r.sessionID)
+		c.outbox.sendResponse(r.id, nil)
+		return nil
+	case c.gateway.isDraining.Load():
+		return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "%v", errShuttingDown)
+	case r.kind.name == "authenticate":
+		return c.authenticate(r)
+	case s == nil:
+		return errSessionClosed
+	case !r.kind.hasPriority && c.outbox.exceedsBacklog(responseBacklogBytes):
+		return c.gateway.shedRequest("output", errSlowReader.Error())
+	case r.kind.name == "subscribe":
+		return s.subscribe(r)
+	}
+	return s.forwardRequest(r)
+}
+
+func (c *connection) closeSession(id uint32) {
+	if s := c.sessions[id]; s != nil {
+		s.end(errSessionClosed)
+		delete(c.sessions, id)
+	}
+}
+
+func decodeBody(r request, body interface{ UnmarshalVT([]byte) error }) *korvelv1.Error {
+	if err := body.UnmarshalVT(r.body); err != nil {
+		return korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "malformed %s request: %v", r.kind.name, err)
+	}
+	return nil
+}
+
+// authenticate replaces the session r.sessionID.
+func (c *connection) authenticate(r request) *korvelv1.Error {
+	c.closeSession(r.sessionID)
+	var input korvelv1.AuthenticateRequest
+	if refusal := decodeBody(r, &input); refusal != nil {
+		return refusal
+	}
+	g := c.gateway
+	s := &session{
+		connection: c, id: r.sessionID, serialNumber: g.serialNumber.Add(1), user: input.User, deviceKey: input.DeviceKey,
+		lease: g.leases[servicepb.LocateAccount(g.layout, input.User).Index()],
+	}
+	permit := g.admission.newPermit(s, authenticationBytes)
+	permit.shard = &g.sessionSetupUsage
+	if refusal := g.acquirePermit(permit, false); refusal != nil {
+		return refusal
+	}
+	if refusal := c.registerSession(s, &input); refusal != nil {
+		permit.release()
+		return refusal
+	}
+	requestID := r.id
+	s.open(func(response *korvelv1.AuthenticateResponse, err error) {
+		permit.release()
+		if err != nil {
+			s.end(convertReadError(err))
+		}
+		if cause := s.endCause.Load(); cause != nil {
+			c.outbox.sendError(requestID, cause)
+			return
+		}
+		c.outbox.sendResponse(requestID, encodeMessage(&korvelv1.Response{Body: &korvelv1.Response_Authenticate{Authenticate: response}}))
+		go s.releaseWaiters()
+	})
+	return nil
+}
+
+func (c *connection) registerSession(s *session, input *korvelv1.AuthenticateRequest) *korvelv1.Error {
+	g := c.gateway
+	if g.sessionCount.Load() >= g.limits.MaxSessions {
+		return g.shedRequest("sessions", fmt.Sprintf("the node has its maximum of %d sessions", g.limits.MaxSessions))
+	}
+	if refusal := verifyAuthentication(c.challenge[:], input); refusal != nil {
+		return refusal
+	}
+	if len(c.sessions) >= maxSessionsPerConnection {
+		maps.DeleteFunc(c.sessions, func(_ uint32, s *session) bool { return s.isEnded() })
+	}
+	if len(c.sessions) >= maxSessionsPerConnection {
+		return g.shedRequest("sessions", fmt.Sprintf("the connection has its maximum of %d sessions", maxSessionsPerConnection))
+	}
+	if !s.lease.registerSession(s) {
+		return g.shedRequest("sessions", fmt.Sprintf("the device has its maximum of %d sessions on this node", maxSessionsPerDevice))
+	}
+	g.sessionCount.Add(1)
+	c.sessions[s.id] = s
+	return nil
+}
+
+// convertReadError is servicepb.ConvertError for a call that changes nothing.
+func convertReadError(err error) *korvelv1.Error {
+	converted := servicepb.ConvertError(err)
+	if converted.Code == korvelv1.Error_OUTCOME_UNKNOWN {
+		return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "%s", converted.Message)
+	}
+	return converted
+}

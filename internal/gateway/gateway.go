@@ -1,0 +1,163 @@
+// Package gateway serves device connections: it authenticates sessions, holds the leases that lock
+// revoked devices out (P6), routes requests to shard leaders and pushes new records to members.
+//
+// Push has two levels. A Publisher on each shard's leader sends an event once to every subscribed
+// gateway. The gateway's feed for that shard encodes it once and queues it on each connection.
+//
+// Locks are taken in the order feed, session, lease, outbox.
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"hash/maphash"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const readinessTimeout = 500 * time.Millisecond
+
+// Config configures a Gateway.
+type Config struct {
+	Router shard.Router
+	// BuildHello returns a new Hello with the service's public keys.
+	BuildHello func() *korvelv1.Hello
+	Limits     Limits
+	// PushInterval is the minimum time between two writes of pushes to one connection. A push to a
+	// quiet connection is not delayed.
+	PushInterval time.Duration
+}
+
+// Gateway is the device-facing part of a node. It is safe for concurrent use.
+type Gateway struct {
+	id           uint64
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	goroutines   sync.WaitGroup
+	router       shard.Router
+	layout       shard.Layout
+	buildHello   func() *korvelv1.Hello
+	limits       Limits
+	pushInterval time.Duration
+	metrics      *metrics
+
+	// Indexed by shard index.
+	leases        []*lease
+	accountTables []*accountTable
+	groupTables   []*groupTable
+	shardUsage    map[shard.ID]*usage
+
+	isDraining atomic.Bool
+	admission  admission
+	// sessionSetupUsage gives authentications and subscriptions together the budget of one shard.
+	sessionSetupUsage usage
+	serialNumber      atomic.Uint64
+	connectionCount   atomic.Int64
+	sessionCount      atomic.Int64
+	outputBytes       atomic.Int64
+}
+
+// Start returns a running Gateway.
+func Start(config Config) *Gateway {
+	g := &Gateway{
+		id: rand.Uint64(), router: config.Router, layout: config.Router.Layout(), buildHello: config.BuildHello,
+		limits: config.Limits.WithDefaults(), pushInterval: config.PushInterval, shardUsage: map[shard.ID]*usage{},
+	}
+	g.ctx, g.cancel = context.WithCancelCause(context.Background())
+	g.admission.maxBytes, g.admission.seed = g.limits.MaxRequestBytes, maphash.MakeSeed()
+	g.metrics = newMetrics()
+	for _, id := range g.layout.ListShards(shard.KindAccount) {
+		l := &lease{gateway: g, id: id, wake: make(wakeSignal, 1), sessions: map[string][]*session{}}
+		table := &accountTable{topics: map[string][]*session{}}
+		g.leases, g.accountTables = append(g.leases, l), append(g.accountTables, table)
+		g.goroutines.Go(func() { l.run(g.ctx) })
+		g.startFeed(&table.feed, id, table)
+	}
+	for _, id := range g.layout.ListShards(shard.KindGroup) {
+		table := &groupTable{metrics: g.metrics, topics: map[groupID]*groupTopic{}, earlyEvents: map[*groupTopic][]*servicepb.GroupEvent{}}
+		g.groupTables = append(g.groupTables, table)
+		g.startFeed(&table.feed, id, table)
+	}
+	g.router.RegisterNodeHandler(servicepb.NodeMethodPush, g.handlePush)
+	g.router.RegisterNodeHandler(servicepb.NodeMethodRequestRenewal, g.handleRenewalRequest)
+	return g
+}
+
+func (g *Gateway) startFeed(f *feed, id shard.ID, table topicTable) {
+	f.router, f.id, f.table, f.wake = g.router, id, table, make(wakeSignal, 1)
+	g.shardUsage[id] = &usage{}
+	g.goroutines.Go(func() { f.run(g.ctx) })
+}
+
+func (g *Gateway) getGroupTable(id []byte) *groupTable {
+	return g.groupTables[servicepb.LocateGroup(g.layout, id).Index()]
+}
+
+func (g *Gateway) handlePush(request shard.Request) {
+	var id shard.ID
+	// A push whose shard is unreadable or unknown counts as lost.
+	_ = visitFields(request.Payload, func(field wireField) error {
+		if field.number == fieldPushShardID {
+			id = shard.ID(field.varint)
+		}
+		return nil
+	})
+	switch {
+	case id.Index() >= g.layout.CountShards(id.Kind()):
+	case id.Kind() == shard.KindGroup:
+		g.groupTables[id.Index()].enqueuePush(request.Payload)
+	case id.Kind() == shard.KindAccount:
+		g.accountTables[id.Index()].enqueuePush(request.Payload)
+	}
+}
+
+func (g *Gateway) handleRenewalRequest(request shard.Request) {
+	var input servicepb.RenewalRequest
+	if input.UnmarshalVT(request.Payload) == nil && shard.ID(input.ShardId).Index() < len(g.leases) {
+		g.leases[shard.ID(input.ShardId).Index()].wake.notify()
+	}
+}
+
+// CheckReadiness returns nil if the gateway accepts connections and reaches the leaders of most
+// shards. Requiring all of them would take every node out of service when one shard fails.
+func (g *Gateway) CheckReadiness(ctx context.Context) error {
+	if g.isDraining.Load() {
+		return errShuttingDown
+	}
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	results := make(chan error, len(g.shardUsage))
+	for id := range g.shardUsage {
+		servicepb.GetHeads.CallAsync(ctx, g.router, id, &servicepb.HeadsRequest{}, func(_ *servicepb.HeadsResponse, err error) { results <- err })
+	}
+	var failures []error
+	for range g.shardUsage {
+		if err := <-results; err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if 2*len(failures) >= len(g.shardUsage) {
+		return fmt.Errorf("%d of %d shards are unreachable, for example: %w", len(failures), len(g.shardUsage), failures[0])
+	}
+	return nil
+}
+
+// Drain refuses new connections and requests, and waits until the responses to earlier requests
+// are queued or ctx ends.
+func (g *Gateway) Drain(ctx context.Context) {
+	g.isDraining.Store(true)
+	for shard.SleepContext(ctx, 5*time.Millisecond) && g.admission.node.Load() > 0 {
+	}
+}
+
+// Close ends every connection.
+func (g *Gateway) Close() {
+	g.cancel(errShuttingDown)
+	g.goroutines.Wait()
+}

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+type metrics struct {
+	deliveries       prometheus.Counter
+	deferredPushes   prometheus.Counter
+	leaseFailures    prometheus.Counter
+	shedRequests     *prometheus.CounterVec
+	failedRequests   *prometheus.CounterVec
+	durations        *prometheus.HistogramVec
+	requestDurations map[*requestKind]prometheus.Observer
+}
+
+const metricPrefix = "korvel_gateway_"
+
+func newMetrics() *metrics {
+	describe := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: metricPrefix + name, Help: help}
+	}
+	m := &metrics{
+		deliveries:     prometheus.NewCounter(describe("deliveries_total", "Group updates pushed, counted for each session.")),
+		deferredPushes: prometheus.NewCounter(describe("deferred_pushes_total", "Notifications that replaced pushes to a slow reader or under an expired lease.")),
+		leaseFailures:  prometheus.NewCounter(describe("lease_failures_total", "Lease renewals that failed or timed out.")),
+		shedRequests:   prometheus.NewCounterVec(describe("shed_requests_total", "Requests refused as overload, by the limit reached."), []string{"limit"}),
+		failedRequests: prometheus.NewCounterVec(describe("failed_requests_total", "Admitted requests that got no response from a shard, by error code."), []string{"code"}),
+		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: metricPrefix + "request_duration_seconds", Help: "Time from admission to response.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+		}, []string{"request"}),
+		requestDurations: map[*requestKind]prometheus.Observer{},
+	}
+	for _, kind := range requestKinds {
+		if kind != nil && kind.destination != destinationGateway {
+			m.requestDurations[kind] = m.durations.WithLabelValues(string(kind.name))
+		}
+	}
+	return m
+}
+
+// ListCollectors returns the gateway's metrics.
+func (g *Gateway) ListCollectors() []prometheus.Collector {
+	newGauge := func(name, help string, value *atomic.Int64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(value.Load()) })
+	}
+	m := g.metrics
+	return []prometheus.Collector{
+		m.deliveries, m.deferredPushes, m.leaseFailures, m.shedRequests, m.failedRequests, m.durations,
+		newGauge("connections", "Open client connections.", &g.connectionCount),
+		newGauge("sessions", "Open device sessions.", &g.sessionCount),
+		newGauge("request_bytes", "Cost of the requests in flight.", &g.admission.node),
+		newGauge("output_bytes", "Queued output of all connections.", &g.outputBytes),
+	}
+}

@@ -1,0 +1,257 @@
+package gateway
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	targetFrameBytes = 64 << 10
+	// Above pushBacklogBytes of queued output, pushes are merged into one notification per topic.
+	pushBacklogBytes = 4 << 20
+	// Above responseBacklogBytes, requests are refused. At maxBacklogBytes the connection is closed.
+	responseBacklogBytes = 16 << 20
+	maxBacklogBytes      = 64 << 20
+	// While the node's output budget is exhausted, those limits are divided by backlogDivisor.
+	backlogDivisor = 64
+)
+
+// outbox is the bounded output queue of a connection. Its methods never block on the network. A
+// writer goroutine exists only while there is output.
+type outbox struct {
+	connection *connection
+	byteCount  atomic.Int64 // queued or being written
+
+	mutex      sync.Mutex
+	fullFrames [][]byte
+	frame      []byte
+	isWriting  bool
+	isClosed   bool
+	timer      *time.Timer
+	isTimerSet bool
+	// nextPushTime is the earliest time of a write that only pushes cause.
+	nextPushTime time.Duration
+	// The notifications for a slow reader, or for sessions without a valid lease.
+	deferredGroups   map[deferredGroup]uint64
+	deferredAccounts map[*session][]byte
+	nextDeferredTime time.Duration
+}
+
+type deferredGroup struct {
+	session *session
+	id      groupID
+}
+
+// exceedsBacklog reports whether more than limit bytes are queued.
+func (o *outbox) exceedsBacklog(limit int64) bool {
+	byteCount, gateway := o.byteCount.Load(), o.connection.gateway
+	return byteCount > limit || byteCount > limit/backlogDivisor && gateway.outputBytes.Load() > gateway.limits.MaxOutputBytes
+}
+
+func (o *outbox) sendResponse(id uint64, response []byte) {
+	var buffer [16]byte
+	o.sendField(fieldResponses, response, appendVarintField(buffer[:0], fieldResponseID, id))
+}
+
+func (o *outbox) sendError(id uint64, err error) {
+	o.sendResponse(id, encodeMessage(servicepb.NewErrorResponse(err)))
+}
+
+// sendField queues one field of a ServerFrame and starts writing immediately.
+func (o *outbox) sendField(number protowire.Number, body, suffix []byte) {
+	if o.byteCount.Load() > maxBacklogBytes {
+		o.connection.cancel(fmt.Errorf("%w: more than %d bytes of output are unread", errSlowReader, maxBacklogBytes))
+		return
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.appendField(number, body, suffix)
+	o.startWriter()
+}
+
+// endFrame makes the client handle everything queued so far before any later field.
+func (o *outbox) endFrame() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.endFrameLocked()
+}
+
+func (o *outbox) endFrameLocked() {
+	if len(o.frame) > 0 {
+		o.fullFrames, o.frame = append(o.fullFrames, o.frame), nil
+	}
+}
+
+func (o *outbox) appendField(number protowire.Number, body, suffix []byte) {
+	if o.isClosed {
+		return
+	}
+	if len(o.frame)+len(body) > targetFrameBytes {
+		o.endFrameLocked()
+	}
+	previousSize := len(o.frame)
+	o.frame = appendMessageField(o.frame, number, body, suffix)
+	o.addBytes(len(o.frame) - previousSize)
+}
+
+func (o *outbox) addBytes(count int) {
+	o.byteCount.Add(int64(count))
+	o.connection.gateway.outputBytes.Add(int64(count))
+}
+
+// pushGroupUpdate queues update for those of sessions that may be served at now (P6).
+func (o *outbox) pushGroupUpdate(update groupUpdate, sessions []*session, now time.Duration) {
+	var buffer [64]byte
+	sessionIDs, isSlow := buffer[:0], o.exceedsBacklog(pushBacklogBytes)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, s := range sessions {
+		if !isSlow && s.isServable(now) {
+			sessionIDs = appendVarintField(sessionIDs, fieldGroupSessionIDs, uint64(s.id))
+			continue
+		}
+		if o.deferredGroups == nil {
+			o.deferredGroups = map[deferredGroup]uint64{}
+		}
+		key := deferredGroup{s, update.id}
+		o.deferredGroups[key] = max(o.deferredGroups[key], update.head)
+	}
+	if len(sessionIDs) > 0 {
+		o.appendField(fieldGroupUpdates, update.encoded, sessionIDs)
+	}
+	o.scheduleWriter(o.nextPushTime - now)
+}
+
+// pushAccountUpdate queues update, whose encoding is encoded, if s may be served at now (P6).
+func (o *outbox) pushAccountUpdate(update *korvelv1.AccountUpdate, encoded []byte, s *session, now time.Duration) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	defer o.startWriter()
+	if !o.exceedsBacklog(pushBacklogBytes) && s.isServable(now) {
+		o.appendAccountUpdate(s, encoded)
+		return
+	}
+	if o.deferredAccounts == nil {
+		o.deferredAccounts = map[*session][]byte{}
+	}
+	head := update.CloneVT()
+	head.Records, head.Memberships, head.AfterMembershipVersion = nil, nil, head.MembershipVersion
+	o.deferredAccounts[s] = encodeMessage(head)
+}
+
+func (o *outbox) appendAccountUpdate(s *session, encoded []byte) {
+	delete(o.deferredAccounts, s)
+	o.appendField(fieldAccountUpdates, encoded, appendVarintField(nil, fieldAccountSessionIDs, uint64(s.id)))
+}
+
+// appendDeferred queues the deferred notifications whose sessions may be served again.
+func (o *outbox) appendDeferred(now time.Duration) {
+	for s, encoded := range o.deferredAccounts {
+		if s.isServable(now) {
+			o.appendAccountUpdate(s, encoded)
+		} else if s.isEnded() {
+			delete(o.deferredAccounts, s)
+		}
+	}
+	for key, head := range o.deferredGroups {
+		if key.session.isServable(now) {
+			sessionID := appendVarintField(nil, fieldGroupSessionIDs, uint64(key.session.id))
+			o.appendField(fieldGroupUpdates, newGroupUpdate(key.id, head, nil).encoded, sessionID)
+			o.connection.gateway.metrics.deferredPushes.Inc()
+		} else if !key.session.isEnded() {
+			continue
+		}
+		delete(o.deferredGroups, key)
+	}
+	if len(o.deferredGroups) == 0 {
+		o.deferredGroups = nil
+	}
+}
+
+func (o *outbox) startWriter() {
+	if !o.isWriting {
+		o.isWriting = true
+		go o.writeFrames()
+	}
+}
+
+func (o *outbox) scheduleWriter(delay time.Duration) {
+	switch {
+	case o.isWriting:
+	case delay <= 0 && len(o.frame) > 0:
+		o.startWriter()
+	case o.isTimerSet:
+	case o.timer == nil:
+		o.timer, o.isTimerSet = time.AfterFunc(delay, o.handleTimer), true
+	default:
+		o.timer.Reset(delay)
+		o.isTimerSet = true
+	}
+}
+
+func (o *outbox) handleTimer() {
+	o.mutex.Lock()
+	wasWriting := o.isWriting
+	o.isTimerSet, o.isWriting = false, true
+	o.mutex.Unlock()
+	if !wasWriting {
+		o.writeFrames()
+	}
+}
+
+func (o *outbox) writeFrames() {
+	for frame := o.takeFrame(); frame != nil; frame = o.takeFrame() {
+		if err := o.connection.stream.WriteFrame(frame); err != nil {
+			o.connection.cancel(err)
+			o.close()
+		}
+		o.addBytes(-len(frame))
+	}
+}
+
+// takeFrame returns the oldest frame. After it returns nil, the writer must exit.
+func (o *outbox) takeFrame() (frame []byte) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if len(o.fullFrames) > 0 {
+		frame, o.fullFrames[0] = o.fullFrames[0], nil
+		o.fullFrames = o.fullFrames[1:]
+		return frame
+	}
+	now := readClock()
+	hasDeferred := len(o.deferredGroups)+len(o.deferredAccounts) > 0 && !o.isClosed
+	if hasDeferred && now >= o.nextDeferredTime {
+		o.nextDeferredTime = now + retryDelay
+		o.appendDeferred(now)
+		if len(o.fullFrames) > 0 {
+			frame, o.fullFrames = o.fullFrames[0], o.fullFrames[1:]
+			return frame
+		}
+	}
+	if frame, o.frame = o.frame, nil; frame != nil {
+		o.nextPushTime = now + o.connection.gateway.pushInterval
+		return frame
+	}
+	if o.isWriting = false; hasDeferred {
+		o.scheduleWriter(retryDelay)
+	}
+	return nil
+}
+
+// close discards all output.
+func (o *outbox) close() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.endFrameLocked()
+	for _, frame := range o.fullFrames {
+		o.addBytes(-len(frame))
+	}
+	o.fullFrames, o.isClosed = nil, true
+}

@@ -1,0 +1,195 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// streamTimeout is how long a leader keeps a stream whose gateway sends no request.
+const streamTimeout = 20 * streamPollInterval
+
+// Publisher is the leader's side of push: it sends each event once to every gateway that
+// subscribed to its topic. The zero value is ready for use.
+type Publisher struct {
+	services sync.Map // shard.ID to *publishingService
+}
+
+// WrapFactory returns a factory whose services also serve servicepb.MethodSubscribe.
+func (p *Publisher) WrapFactory(factory shard.ServiceFactory) shard.ServiceFactory {
+	return func(replica shard.Replica, router shard.Router) shard.Service {
+		service := &publishingService{
+			Service: factory(replica, router),
+			id:      replica.ShardID(),
+			router:  router,
+			streams: map[shard.NodeID]*pushStream{},
+			topics:  map[string][]*pushStream{},
+		}
+		p.services.Store(service.id, service)
+		return service
+	}
+}
+
+func (p *Publisher) lockService(id shard.ID) *publishingService {
+	value, _ := p.services.Load(id)
+	service := value.(*publishingService)
+	service.mutex.Lock()
+	return service
+}
+
+// PublishGroupEvents pushes events, which are in log order, to their subscribers.
+func (p *Publisher) PublishGroupEvents(id shard.ID, events []*servicepb.GroupEvent) {
+	service := p.lockService(id)
+	defer service.mutex.Unlock()
+	var recipients []*pushStream
+	for _, event := range events {
+		for _, stream := range service.topics[string(event.GroupId)] {
+			if stream.batch == nil {
+				recipients = append(recipients, stream)
+			}
+			stream.batch = append(stream.batch, event)
+		}
+	}
+	for _, stream := range recipients {
+		service.sendNextPush(stream, &servicepb.Push{GroupEvents: stream.batch})
+		stream.batch = nil
+	}
+}
+
+// PublishAccountUpdate pushes update to the gateways that have a session of user.
+func (p *Publisher) PublishAccountUpdate(id shard.ID, user string, update *korvelv1.AccountUpdate) {
+	service := p.lockService(id)
+	defer service.mutex.Unlock()
+	for _, stream := range service.topics[user] {
+		service.sendNextPush(stream, &servicepb.Push{User: user, AccountUpdate: update})
+	}
+}
+
+// IsOnline reports whether some gateway has an active session of user.
+func (p *Publisher) IsOnline(id shard.ID, user string) bool {
+	service := p.lockService(id)
+	defer service.mutex.Unlock()
+	return len(service.topics[user]) > 0
+}
+
+// publishingService adds push streams to the Service of one replica.
+type publishingService struct {
+	shard.Service
+	id     shard.ID
+	router shard.Router
+
+	mutex   sync.Mutex
+	streams map[shard.NodeID]*pushStream
+	topics  map[string][]*pushStream
+}
+
+// pushStream is one gateway's subscription during one leadership.
+type pushStream struct {
+	node          shard.NodeID
+	id            uint64
+	requestNumber uint64
+	pushCount     uint64
+	expiry        *time.Timer
+	batch         []*servicepb.GroupEvent
+}
+
+// HandleRequest implements shard.Service.
+func (s *publishingService) HandleRequest(request shard.Request) {
+	if request.Method != servicepb.MethodSubscribe {
+		s.Service.HandleRequest(request)
+		return
+	}
+	go updateStream.Serve(request, func(input *servicepb.StreamRequest, reply func(*servicepb.StreamResponse, error)) {
+		isOpen := s.applyStreamRequest(request.Context, request.From, input)
+		if !isOpen || len(input.Subscribe.GetTopics()) == 0 {
+			reply(&servicepb.StreamResponse{IsClosed: !isOpen}, nil)
+			return
+		}
+		s.Service.HandleRequest(shard.Request{
+			Context: request.Context,
+			From:    request.From,
+			Method:  servicepb.MethodGetHeads,
+			Payload: encodeMessage(input.Subscribe),
+			Reply:   func(heads []byte, err error) { reply(&servicepb.StreamResponse{Heads: heads}, err) },
+		})
+	})
+}
+
+// applyStreamRequest changes the stream's subscriptions and reports whether the stream is open.
+func (s *publishingService) applyStreamRequest(leadership context.Context, node shard.NodeID, request *servicepb.StreamRequest) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stream := s.streams[node]
+	if stream == nil || stream.id != request.StreamId {
+		if request.RequestNumber == 0 {
+			s.openStream(leadership, node, request.StreamId)
+		}
+		return request.RequestNumber == 0
+	}
+	if request.RequestNumber < stream.requestNumber {
+		return false // a delayed duplicate, whose reply nobody reads
+	}
+	stream.requestNumber = request.RequestNumber
+	stream.expiry.Reset(streamTimeout)
+	for _, key := range request.UnsubscribeKeys {
+		removeFromIndex(s.topics, string(key), stream)
+	}
+	for _, topic := range request.Subscribe.GetTopics() {
+		if streams := s.topics[string(topic.Key)]; !slices.Contains(streams, stream) {
+			s.topics[string(topic.Key)] = append(streams, stream)
+		}
+	}
+	if request.ReceivedPushCount != stream.pushCount {
+		s.sendNextPush(stream, &servicepb.Push{}) // exposes the loss of the latest push
+	}
+	return true
+}
+
+func (s *publishingService) openStream(leadership context.Context, node shard.NodeID, id uint64) {
+	if previous := s.streams[node]; previous != nil {
+		previous.expiry.Reset(0)
+	}
+	ctx, cancel := context.WithCancel(leadership)
+	stream := &pushStream{node: node, id: id, expiry: time.AfterFunc(streamTimeout, cancel)}
+	s.streams[node] = stream
+	context.AfterFunc(ctx, func() { s.closeStream(stream) })
+}
+
+func (s *publishingService) closeStream(stream *pushStream) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.streams, func(_ shard.NodeID, other *pushStream) bool { return other == stream })
+	s.sendPush(stream, &servicepb.Push{})
+	for key := range s.topics {
+		removeFromIndex(s.topics, key, stream)
+	}
+}
+
+func (s *publishingService) sendNextPush(stream *pushStream, push *servicepb.Push) {
+	stream.pushCount++
+	push.PushNumber = stream.pushCount
+	s.sendPush(stream, push)
+}
+
+func (s *publishingService) sendPush(stream *pushStream, push *servicepb.Push) {
+	push.ShardId, push.StreamId = uint32(s.id), stream.id
+	// The gateway detects a lost push by the number of the next one.
+	_ = s.router.SendToNode(stream.node, servicepb.NodeMethodPush, encodeMessage(push))
+}
+
+// removeFromIndex removes value from index[key], and deletes the key if no value remains.
+func removeFromIndex[V comparable](index map[string][]V, key string, value V) {
+	switch position := slices.Index(index[key], value); {
+	case position < 0:
+	case len(index[key]) == 1:
+		delete(index, key)
+	default:
+		index[key] = slices.Delete(index[key], position, position+1)
+	}
+}

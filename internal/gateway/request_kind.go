@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// destination says what serves a request.
+type destination uint8
+
+const (
+	destinationGateway destination = iota
+	destinationOwnAccount
+	destinationClaimedAccount
+	destinationGroup
+)
+
+// The size limits of encoded requests.
+const (
+	smallRequestBytes   = 64 << 10
+	mediumRequestBytes  = 2 << 20
+	largeRequestBytes   = 16 << 20
+	messageRequestBytes = korvelv1.MaxMessageBytes + 1<<10
+)
+
+// requestKind is the policy for one body of korvelv1.Request.
+type requestKind struct {
+	name        protoreflect.Name
+	destination destination
+	// maxBytes defaults to smallRequestBytes.
+	maxBytes int
+	// allowsInactive admits a device that is not enrolled or linked yet.
+	allowsInactive bool
+	// hasPriority marks the steps of a revocation.
+	hasPriority bool
+	// outlivesSession marks a response that is sent even after its session ended, because it holds
+	// no record from after the request.
+	outlivesSession bool
+}
+
+var requestKinds = indexRequestKinds([]requestKind{
+	{name: "authenticate"},
+	{name: "close_session"},
+	{name: "ping"},
+	{name: "subscribe", maxBytes: 256 << 10},
+
+	{name: "enrol", destination: destinationOwnAccount, allowsInactive: true},
+	{name: "request_link", destination: destinationOwnAccount, allowsInactive: true},
+	{name: "get_link", destination: destinationOwnAccount, allowsInactive: true},
+	{name: "inner_commit", destination: destinationOwnAccount, maxBytes: largeRequestBytes, hasPriority: true},
+	{name: "inner_message", destination: destinationOwnAccount, maxBytes: largeRequestBytes},
+	{name: "get_inner_group", destination: destinationOwnAccount},
+	{name: "sync_account", destination: destinationOwnAccount, hasPriority: true},
+	{name: "revoke", destination: destinationOwnAccount, hasPriority: true, outlivesSession: true},
+	{name: "get_revocation", destination: destinationOwnAccount, hasPriority: true},
+	{name: "list_devices", destination: destinationOwnAccount, hasPriority: true},
+	{name: "reserve_generations", destination: destinationOwnAccount},
+	{name: "upload_key_packages", destination: destinationOwnAccount, maxBytes: mediumRequestBytes},
+	{name: "claim_key_package", destination: destinationClaimedAccount},
+	{name: "count_key_packages", destination: destinationOwnAccount},
+
+	{name: "send", destination: destinationGroup, maxBytes: messageRequestBytes, outlivesSession: true},
+	{name: "commit", destination: destinationGroup, maxBytes: largeRequestBytes},
+	{name: "create_group", destination: destinationGroup},
+	{name: "propose_update", destination: destinationGroup},
+	{name: "fetch", destination: destinationGroup},
+	{name: "get_join", destination: destinationGroup},
+	{name: "get_tree", destination: destinationGroup},
+	{name: "get_group_info", destination: destinationGroup},
+	{name: "publish_group_info", destination: destinationGroup},
+	{name: "leave", destination: destinationGroup},
+	{name: "cancel_rejoin", destination: destinationGroup},
+})
+
+func indexRequestKinds(kinds []requestKind) (byNumber [64]*requestKind) {
+	for _, kind := range kinds {
+		kind.maxBytes = cmp.Or(kind.maxBytes, smallRequestBytes)
+		byNumber[findField(&korvelv1.Request{}, kind.name)] = &kind
+	}
+	return byNumber
+}
+
+func findRequestKind(number protowire.Number) *requestKind {
+	if int(number) >= len(requestKinds) {
+		return nil
+	}
+	return requestKinds[number]
+}

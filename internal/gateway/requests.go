@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// subscriptionBytes is the cost of one queued subscription.
+const subscriptionBytes = 256
+
+var errDeviceInactive = korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "the session's device is not an active device of its user: enrol or link it, then authenticate again")
+
+// forwardedCall is a device request on its way to a shard's leader. The peer transport batches the
+// calls to each node, and each is answered separately.
+type forwardedCall struct {
+	session   *session
+	kind      *requestKind
+	id        uint64
+	shardID   shard.ID
+	permit    permit
+	encoded   []byte
+	startTime time.Duration
+}
+
+func (s *session) forwardRequest(r request) *korvelv1.Error {
+	g := s.connection.gateway
+	shardID, refusal := s.locateShard(r)
+	if refusal != nil {
+		return refusal
+	}
+	permit := g.admission.newPermit(s, len(r.encoded))
+	if permit.shard = g.shardUsage[shardID]; r.kind.destination == destinationGroup {
+		permit.group = g.admission.getGroupUsage(r.groupID)
+	}
+	if refusal := g.acquirePermit(permit, r.kind.hasPriority || r.kind.name != "send" && s.isRefreshing()); refusal != nil {
+		return refusal
+	}
+	// Copying the request releases its frame. The caller is appended once it is authenticated.
+	encoded := appendMessageField(make([]byte, 0, len(r.encoded)+len(s.user)+64), fieldDeviceRequest, r.encoded, nil)
+	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, permit: permit, encoded: encoded, startTime: readClock()}
+	if s.isOpen.Load() && s.isServable(call.startTime) {
+		call.start(nil)
+	} else {
+		s.callWhenServable(call.start)
+	}
+	return nil
+}
+
+func (s *session) locateShard(r request) (shard.ID, *korvelv1.Error) {
+	layout := s.connection.gateway.layout
+	switch r.kind.destination {
+	case destinationGroup:
+		return servicepb.LocateGroup(layout, r.groupID), checkGroupID(r.groupID)
+	case destinationClaimedAccount:
+		var claim korvelv1.ClaimKeyPackageRequest
+		refusal := decodeBody(r, &claim)
+		return servicepb.LocateAccount(layout, claim.User), refusal
+	default:
+		return s.lease.id, nil
+	}
+}
+
+func checkGroupID(id []byte) *korvelv1.Error {
+	if len(id) != korvelv1.GroupIDBytes {
+		return korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "group_id has %d bytes, expected %d", len(id), korvelv1.GroupIDBytes)
+	}
+	return nil
+}
+
+func (c *forwardedCall) start(refusal *korvelv1.Error) {
+	s := c.session
+	if refusal == nil && !s.isActive && !c.kind.allowsInactive {
+		refusal = errDeviceInactive
+	}
+	if refusal != nil {
+		c.fail(refusal)
+		return
+	}
+	payload := appendMessageField(c.encoded, fieldCaller, encodeMessage(s.buildCaller()), nil)
+	c.encoded = nil
+	// The gateway's context keeps the permit until the shard answers, even if the client disconnects.
+	g := s.connection.gateway
+	g.router.CallAsync(g.ctx, c.shardID, servicepb.MethodDeviceRequest, payload, c.handleReply)
+}
+
+func (c *forwardedCall) handleReply(response []byte, err error) {
+	switch s := c.session; {
+	case err != nil:
+		c.fail(servicepb.ConvertError(err))
+	case len(response) > requestOverheadBytes && s.connection.outbox.exceedsBacklog(2*responseBacklogBytes):
+		c.withholdResponse(s.connection.gateway.shedRequest("output", errSlowReader.Error()))
+	case c.kind.outlivesSession:
+		c.respond(response)
+	default:
+		// P6: a request that waited in its shard may have read records from after a revocation.
+		s.callWhenServable(func(refusal *korvelv1.Error) {
+			if refusal != nil {
+				c.withholdResponse(refusal)
+			} else {
+				c.respond(response)
+			}
+		})
+	}
+}
+
+func (c *forwardedCall) withholdResponse(cause *korvelv1.Error) {
+	c.fail(&korvelv1.Error{Code: korvelv1.Error_OUTCOME_UNKNOWN, Message: "the response was withheld: " + cause.Message, RetryAfterMs: cause.RetryAfterMs})
+}
+
+func (c *forwardedCall) fail(refusal *korvelv1.Error) {
+	c.session.connection.gateway.metrics.failedRequests.WithLabelValues(refusal.Code.String()).Inc()
+	c.respond(encodeMessage(servicepb.NewErrorResponse(refusal)))
+}
+
+func (c *forwardedCall) respond(response []byte) {
+	connection := c.session.connection
+	connection.gateway.metrics.requestDurations[c.kind].Observe((readClock() - c.startTime).Seconds())
+	connection.outbox.sendResponse(c.id, response)
+	c.permit.release()
+}
+
+// subscribeCall is a SubscribeRequest whose groups are being verified.
+type subscribeCall struct {
+	outbox       *outbox
+	id           uint64
+	permit       permit
+	pendingCount atomic.Int32
+}
+
+func (s *session) subscribe(r request) *korvelv1.Error {
+	g := s.connection.gateway
+	var input korvelv1.SubscribeRequest
+	if refusal := decodeBody(r, &input); refusal != nil {
+		return refusal
+	}
+	for _, cursor := range input.Groups {
+		if refusal := checkGroupID(cursor.GroupId); refusal != nil {
+			return refusal
+		}
+	}
+	groupCount := int32(len(input.Groups))
+	if total := s.subscriptionCount.Load() + groupCount; total > maxSubscriptionsPerSession {
+		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the session would have %d subscriptions, the limit is %d", total, maxSubscriptionsPerSession)
+	}
+	call := &subscribeCall{outbox: &s.connection.outbox, id: r.id, permit: g.admission.newPermit(s, len(input.Groups)*subscriptionBytes)}
+	call.permit.shard = &g.sessionSetupUsage
+	if refusal := g.acquirePermit(call.permit, s.isRefreshing()); refusal != nil {
+		return refusal
+	}
+	s.subscriptionCount.Add(groupCount)
+	s.callWhenServable(func(refusal *korvelv1.Error) {
+		if refusal == nil && !s.isActive {
+			refusal = errDeviceInactive
+		}
+		if refusal != nil {
+			s.subscriptionCount.Add(-groupCount)
+			call.outbox.sendError(call.id, refusal)
+			call.permit.release()
+			return
+		}
+		call.pendingCount.Store(groupCount + 1)
+		for _, cursor := range input.Groups {
+			g.getGroupTable(cursor.GroupId).subscribe(groupSubscription{s, groupID(cursor.GroupId), cursor.Sequence, call})
+		}
+		call.finishGroup()
+	})
+	return nil
+}
+
+// finishGroup responds after the last group, behind the notifications that the call caused.
+func (c *subscribeCall) finishGroup() {
+	if c != nil && c.pendingCount.Add(-1) == 0 {
+		c.outbox.endFrame()
+		c.outbox.sendResponse(c.id, nil)
+		c.permit.release()
+	}
+}

@@ -1,0 +1,203 @@
+package gateway
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// refreshPriorityDuration bounds the priority that one pending revocation gives a session.
+const refreshPriorityDuration = 2 * time.Minute
+
+var errSessionClosed = korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "the session is not open: authenticate first")
+
+// session is one device on one connection.
+type session struct {
+	connection   *connection
+	lease        *lease
+	endCause     atomic.Pointer[korvelv1.Error]
+	id           uint32
+	isActive     bool // valid once isOpen is set
+	isOpen       atomic.Bool
+	serialNumber uint64
+	user         string
+	deviceKey    []byte
+
+	revocationCount   atomic.Uint64
+	priorityExpiry    atomic.Int64 // in readClock time; 0 if no revocation is pending
+	subscriptionCount atomic.Int32 // includes queued subscriptions
+	usage             usage
+
+	mutex   sync.Mutex
+	waiters []func(*korvelv1.Error) // pipelined behind the authentication
+	topics  []*groupTopic
+}
+
+func verifyAuthentication(challenge []byte, input *korvelv1.AuthenticateRequest) *korvelv1.Error {
+	switch {
+	case input.User == "" || len(input.User) > korvelv1.MaxNameBytes || !utf8.ValidString(input.User):
+		return korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "user has %d bytes, expected 1 to %d bytes of UTF-8", len(input.User), korvelv1.MaxNameBytes)
+	case len(input.DeviceKey) != ed25519.PublicKeySize:
+		return korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "device_key has %d bytes, expected %d", len(input.DeviceKey), ed25519.PublicKeySize)
+	case !ed25519.Verify(input.DeviceKey, korvelv1.BuildAuthenticationMessage(challenge, input.User), input.Signature):
+		return korvelv1.Errorf(korvelv1.Error_UNAUTHENTICATED, "signature does not match device_key, user and this connection's challenge")
+	}
+	return nil
+}
+
+// open obtains the lease, reads the device's state, subscribes to the account and calls finish. The
+// read starts after a grant, so a revocation that it misses is in a later grant (P6).
+func (s *session) open(finish func(*korvelv1.AuthenticateResponse, error)) {
+	gateway := s.connection.gateway
+	s.lease.callWhenValid(func(refusal *korvelv1.Error) {
+		if refusal != nil {
+			finish(nil, refusal)
+			return
+		}
+		servicepb.GetDeviceState.CallAsync(s.connection.ctx, gateway.router, s.lease.id, s.buildCaller(), func(state *servicepb.DeviceState, err error) {
+			if err == nil && state.Error != nil {
+				err = state.Error
+			}
+			if err != nil {
+				finish(nil, err)
+				return
+			}
+			s.raiseRevocationCount(state.RevocationCount)
+			response := &korvelv1.AuthenticateResponse{State: state.State, RevocationCount: state.RevocationCount}
+			if s.isActive = state.State == korvelv1.Device_ACTIVE; !s.isActive {
+				finish(response, nil)
+				return
+			}
+			gateway.accountTables[s.lease.id.Index()].subscribe(s, func(err error) { finish(response, err) })
+		})
+	})
+}
+
+// releaseWaiters marks the authentication as finished and resumes the pipelined requests.
+func (s *session) releaseWaiters() {
+	s.mutex.Lock()
+	waiters := s.waiters
+	s.waiters = nil
+	s.isOpen.Store(true)
+	s.mutex.Unlock()
+	for _, waiter := range waiters {
+		s.callWhenServable(waiter)
+	}
+}
+
+func (s *session) buildCaller() *servicepb.Caller {
+	return &servicepb.Caller{User: s.user, DeviceKey: s.deviceKey, RevocationCount: s.revocationCount.Load()}
+}
+
+func (s *session) isEnded() bool { return s.endCause.Load() != nil }
+
+// isServable enforces P6. It reads the lease before the session, the reverse of lease.renew's writes.
+func (s *session) isServable(now time.Duration) bool { return s.lease.isValid(now) && !s.isEnded() }
+
+// callWhenServable calls callback with nil once s is authenticated and servable, or with the refusal.
+func (s *session) callWhenServable(callback func(*korvelv1.Error)) {
+	if !s.isOpen.Load() && s.addWaiter(callback) {
+		return
+	}
+	if s.isServable(readClock()) {
+		callback(nil)
+		return
+	}
+	if cause := s.endCause.Load(); cause != nil {
+		callback(cause)
+		return
+	}
+	s.lease.callWhenValid(func(refusal *korvelv1.Error) {
+		if refusal != nil {
+			callback(refusal)
+		} else {
+			s.callWhenServable(callback)
+		}
+	})
+}
+
+func (s *session) addWaiter(callback func(*korvelv1.Error)) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isOpen.Load() {
+		return false
+	}
+	s.waiters = append(s.waiters, callback)
+	return true
+}
+
+func (s *session) raiseRevocationCount(count uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if count > s.revocationCount.Load() {
+		s.revocationCount.Store(count)
+		s.priorityExpiry.Store(int64(readClock() + refreshPriorityDuration))
+	}
+}
+
+func (s *session) setRefreshing(isPending bool, now time.Duration) {
+	if isPending {
+		s.priorityExpiry.CompareAndSwap(0, int64(now+refreshPriorityDuration))
+	} else {
+		s.priorityExpiry.Store(0)
+	}
+}
+
+func (s *session) isRefreshing() bool {
+	expiry := s.priorityExpiry.Load()
+	return expiry != 0 && int64(readClock()) < expiry
+}
+
+// addTopic records a subscription unless s has ended.
+func (s *session) addTopic(topic *groupTopic) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isEnded() {
+		return false
+	}
+	s.topics = append(s.topics, topic)
+	return true
+}
+
+func (s *session) removeTopic(topic *groupTopic) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index := slices.Index(s.topics, topic); index >= 0 {
+		s.topics = slices.Delete(s.topics, index, index+1)
+	}
+}
+
+// endAndNotify ends s and sends the client a SessionEnd.
+func (s *session) endAndNotify(cause *korvelv1.Error) {
+	if s.end(cause) {
+		s.connection.outbox.sendField(fieldSessionEnds, encodeMessage(&korvelv1.SessionEnd{SessionId: s.id, Error: cause}), nil)
+	}
+}
+
+// end stops serving s, releases its subscriptions and reports whether it was not ended before.
+func (s *session) end(cause *korvelv1.Error) bool {
+	if !s.endCause.CompareAndSwap(nil, cause) {
+		return false
+	}
+	s.mutex.Lock()
+	topics := s.topics
+	s.topics = nil
+	s.mutex.Unlock()
+	gateway := s.connection.gateway
+	gateway.sessionCount.Add(-1)
+	s.lease.unregisterSession(s)
+	go func() {
+		s.releaseWaiters()
+		gateway.accountTables[s.lease.id.Index()].unsubscribe(s)
+		for _, topic := range topics {
+			gateway.getGroupTable(topic.id[:]).unsubscribe(s, topic)
+		}
+	}()
+	return true
+}

@@ -1,0 +1,205 @@
+// Package localcluster runs a cluster of node processes and a development sign-in issuer on
+// loopback, and injects faults into it. The node processes never outlive the calling process.
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/pki"
+	"korvel.example/korvel/internal/profile"
+	"korvel.example/korvel/internal/signin"
+)
+
+const maxNodeCount = 1000
+
+// Options configures a Cluster. The zero value is three nodes in a temporary directory.
+type Options struct {
+	// NodeCount is the number of data nodes. The default is 3.
+	NodeCount int
+	// GatewayCount is the number of gateway-only nodes, which follow the data nodes.
+	GatewayCount int
+	// Directory is kept by Close, and a later Start reuses its ports, keys and data. The default is
+	// a temporary directory.
+	Directory string
+	// Executable must call RunNodeIfRequested. The default is the current executable.
+	Executable string
+	// EnablePartitions passes the traffic between nodes through proxies in this process.
+	EnablePartitions bool
+	// ClientPort is the first of the nodes' consecutive client ports. The default is free ports.
+	ClientPort int
+	// Environment holds additional NAME=VALUE variables for the node processes.
+	Environment []string
+	// Configure edits the configuration of each node.
+	Configure func(*node.Config)
+}
+
+// Cluster is a running local cluster. It is safe for concurrent use.
+type Cluster struct {
+	options     Options
+	isTemporary bool
+	issuer      *signin.DevelopmentIssuer
+	tlsConfig   *tls.Config
+	network     network
+	// failure is cancelled when a node exits by itself.
+	failure       context.Context
+	recordFailure context.CancelCauseFunc
+
+	mutex sync.Mutex
+	nodes []*Node
+}
+
+// Start creates or reopens a cluster and returns when all its nodes and shards are ready.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	options.NodeCount = cmp.Or(options.NodeCount, 3)
+	if counts := []int{options.NodeCount, options.GatewayCount}; slices.Min(counts) < 0 || slices.Max(counts) > maxNodeCount {
+		return nil, fmt.Errorf("the node and gateway counts are %v, expected 0 to %d", counts, maxNodeCount)
+	}
+	c := &Cluster{options: options}
+	c.failure, c.recordFailure = context.WithCancelCause(context.Background())
+	c.network.initialize()
+	for _, step := range []func() error{c.prepareDirectory, c.startIssuer, c.startNodes, func() error { return c.WaitHealthy(ctx) }} {
+		if err := step(); err != nil {
+			return nil, cmp.Or(c.Close(), err)
+		}
+	}
+	return c, nil
+}
+
+func (c *Cluster) prepareDirectory() (err error) {
+	if c.options.Executable == "" {
+		if c.options.Executable, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if c.isTemporary = c.options.Directory == ""; c.isTemporary {
+		c.options.Directory, err = os.MkdirTemp("", "korvel-cluster-")
+	} else {
+		c.options.Directory, err = filepath.Abs(c.options.Directory)
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.SecretsDirectory().Create(); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	c.tlsConfig, err = profile.Profile{CAFile: c.CACertificatePath()}.LoadTLSConfig()
+	return err
+}
+
+func (c *Cluster) startIssuer() error {
+	previous, err := profile.Load(c.ProfilePath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// Reusing the port also stops a second cluster from starting in the same directory.
+	c.issuer, err = signin.StartDevelopmentIssuer(cmp.Or(strings.TrimPrefix(previous.IssuerURL, "http://"), allocateAddress()))
+	return err
+}
+
+func (c *Cluster) startNodes() error {
+	for index := range c.options.NodeCount + c.options.GatewayCount {
+		if _, err := c.appendNode(index >= c.options.NodeCount); err != nil {
+			return err
+		}
+	}
+	for _, n := range c.Nodes() {
+		if err := n.configureAndStart(); err != nil {
+			return err
+		}
+	}
+	return c.Profile().Save(c.ProfilePath())
+}
+
+// AddNode starts a node that joins the cluster, and waits until it is ready. Earlier nodes dial it
+// directly, so partitions affect only the connections that it opens.
+func (c *Cluster) AddNode(ctx context.Context, gatewayOnly bool) (*Node, error) {
+	n, err := c.appendNode(gatewayOnly)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.configureAndStart(); err != nil {
+		return nil, err
+	}
+	return n, n.WaitReady(ctx)
+}
+
+// Close kills the nodes, stops the issuer and deletes a temporary directory. Its error includes the
+// log of the first node that exited by itself.
+func (c *Cluster) Close() error {
+	var problems []error
+	for _, n := range c.Nodes() {
+		problems = append(problems, n.close())
+	}
+	c.network.close()
+	if c.issuer != nil {
+		problems = append(problems, c.issuer.Close())
+	}
+	if c.isTemporary {
+		problems = append(problems, os.RemoveAll(c.options.Directory))
+	}
+	return errors.Join(append(problems, context.Cause(c.failure))...)
+}
+
+// Failed returns a channel that is closed when a node exits by itself.
+func (c *Cluster) Failed() <-chan struct{} { return c.failure.Done() }
+
+// Nodes returns all nodes. The node at index i has ID i+1.
+func (c *Cluster) Nodes() []*Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.nodes)
+}
+
+// ClientAddresses returns the client address of every node.
+func (c *Cluster) ClientAddresses() (addresses []string) {
+	for _, n := range c.Nodes() {
+		addresses = append(addresses, n.ClientAddress)
+	}
+	return addresses
+}
+
+// ClientTLSConfig returns a new configuration that trusts the nodes.
+func (c *Cluster) ClientTLSConfig() *tls.Config { return c.tlsConfig.Clone() }
+
+// Directory returns the directory that holds all files of the cluster.
+func (c *Cluster) Directory() string { return c.options.Directory }
+
+// SecretsDirectory returns the directory of the cluster's authority and service keys.
+func (c *Cluster) SecretsDirectory() pki.Directory {
+	return pki.Directory(filepath.Join(c.Directory(), "secrets"))
+}
+
+// CACertificatePath returns the file of the authorities that sign the nodes' certificates.
+func (c *Cluster) CACertificatePath() string {
+	return filepath.Join(string(c.SecretsDirectory()), pki.TrustFile)
+}
+
+// IssuerURL returns the URL of the development issuer.
+func (c *Cluster) IssuerURL() string { return c.issuer.URL() }
+
+// Profile returns what a client in another process needs.
+func (c *Cluster) Profile() profile.Profile {
+	return profile.Profile{
+		Addresses: c.ClientAddresses(), CAFile: c.CACertificatePath(),
+		IssuerURL: c.IssuerURL(), ClientID: signin.DevelopmentClientID, IsDevelopment: true,
+	}
+}
+
+// ProfilePath returns the file that holds Profile as of Start.
+func (c *Cluster) ProfilePath() string { return filepath.Join(c.Directory(), profile.FileName) }
+
+// SignIn returns a function that issues ID tokens of user without a network call.
+func (c *Cluster) SignIn(user string) func(ctx context.Context, nonce string) (string, error) {
+	return func(_ context.Context, nonce string) (string, error) { return c.issuer.IssueToken(user, nonce) }
+}

@@ -1,0 +1,127 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/signin"
+)
+
+// Node is one node of a Cluster, whether or not its process is running. It is safe for concurrent use.
+type Node struct {
+	ID                                                        shard.NodeID
+	ClientAddress, PeerAddress, OperationsAddress, WebAddress string
+	// Directory holds the node's secrets and the three paths that follow.
+	Directory                          string
+	ConfigPath, LogPath, DataDirectory string
+
+	cluster     *Cluster
+	gatewayOnly bool
+
+	mutex    sync.Mutex
+	process  *childProcess // nil while stopped
+	isPaused bool
+	isClosed bool
+	// pastUsage holds the CPU time of earlier processes and the highest RSS seen.
+	pastUsage Usage
+}
+
+// Ports are below the ephemeral range, so no outgoing connection takes that of a stopped node.
+const firstPort, portCount = 10000, 22000
+
+var (
+	portOffset         = rand.Int64N(portCount)
+	allocatedPortCount atomic.Int64
+)
+
+// allocateAddress returns a free loopback address. If none is free, listening on the result fails.
+func allocateAddress() (address string) {
+	for range portCount {
+		address = fmt.Sprintf("127.0.0.1:%d", firstPort+(portOffset+allocatedPortCount.Add(1))%portCount)
+		if listener, err := net.Listen("tcp", address); err == nil {
+			_ = listener.Close()
+			break
+		}
+	}
+	return address
+}
+
+// appendNode assigns the next ID, its paths, and its earlier or new addresses.
+func (c *Cluster) appendNode(gatewayOnly bool) (*Node, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	id := len(c.nodes) + 1
+	directory := filepath.Join(c.Directory(), fmt.Sprintf("node-%d", id))
+	n := &Node{
+		ID: shard.NodeID(id), Directory: directory, cluster: c, gatewayOnly: gatewayOnly,
+		ConfigPath: filepath.Join(directory, "node.toml"), LogPath: filepath.Join(directory, "node.log"), DataDirectory: filepath.Join(directory, "data"),
+	}
+	var listen node.ListenConfig
+	switch previous, err := node.LoadConfig(n.ConfigPath); {
+	case errors.Is(err, fs.ErrNotExist):
+		listen = node.ListenConfig{Client: allocateAddress(), Peer: allocateAddress(), Operations: allocateAddress(), Web: allocateAddress()}
+	case err != nil:
+		return nil, err
+	case len(previous.Cluster.InitialMembers) != c.options.NodeCount:
+		return nil, fmt.Errorf("%s holds a cluster of %d data nodes, not %d", c.Directory(), len(previous.Cluster.InitialMembers), c.options.NodeCount)
+	default:
+		listen = previous.Listen
+	}
+	if c.options.ClientPort != 0 {
+		listen.Client = fmt.Sprintf("127.0.0.1:%d", c.options.ClientPort+id-1)
+	}
+	n.ClientAddress, n.PeerAddress, n.OperationsAddress, n.WebAddress = listen.Client, listen.Peer, listen.Operations, listen.Web
+	c.nodes = append(c.nodes, n)
+	return n, nil
+}
+
+func (n *Node) configureAndStart() error {
+	config, err := n.buildConfig()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(n.exportSecrets(), config.Save(n.ConfigPath)); err != nil {
+		return err
+	}
+	return n.Restart()
+}
+
+func (n *Node) exportSecrets() error {
+	return n.cluster.SecretsDirectory().ExportNodeSecrets(n.Directory, []string{"127.0.0.1", "localhost"})
+}
+
+func (n *Node) buildConfig() (*node.Config, error) {
+	c := n.cluster
+	config := &node.Config{
+		NodeID: n.ID, GatewayOnly: n.gatewayOnly, DataDirectory: n.DataDirectory, RuntimeDirectory: "run",
+		Listen: node.ListenConfig{Client: n.ClientAddress, Peer: n.PeerAddress, Operations: n.OperationsAddress, Web: n.WebAddress},
+		SignIn: node.SignInConfig{
+			IssuerURL: c.IssuerURL(), ClientID: signin.DevelopmentClientID,
+			AdministratorValue: signin.DevelopmentAdministratorGroup, AllowDevelopmentIssuer: true,
+		},
+	}
+	for index, other := range c.Nodes() {
+		if index < c.options.NodeCount {
+			config.Cluster.InitialMembers = append(config.Cluster.InitialMembers, node.Member{ID: other.ID, Address: other.PeerAddress})
+		}
+		if c.options.EnablePartitions && other != n {
+			address, err := c.network.startProxy(link{n.ID, other.ID}, other.PeerAddress)
+			if err != nil {
+				return nil, err
+			}
+			config.Cluster.AddressOverrides = append(config.Cluster.AddressOverrides, node.Member{ID: other.ID, Address: address})
+		}
+	}
+	if c.options.Configure != nil {
+		c.options.Configure(config)
+	}
+	return config, nil
+}

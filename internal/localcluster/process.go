@@ -1,0 +1,232 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/process"
+
+	"korvel.example/korvel/internal/node"
+)
+
+const (
+	// configVariable holds the configuration path in the environment of a node process.
+	configVariable = "KORVEL_LOCAL_NODE_CONFIG"
+	stopTimeout    = 30 * time.Second
+	logTailBytes   = 8 << 10
+)
+
+// RunNodeIfRequested runs a node and exits if a Cluster started this process. Call it first in main
+// or TestMain.
+func RunNodeIfRequested() {
+	configPath := os.Getenv(configVariable)
+	if configPath == "" {
+		return
+	}
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin) // ends when the parent exits
+		os.Exit(1)
+	}()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := node.Run(ctx, configPath)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "korvel:", err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+// childProcess is one run of a node.
+type childProcess struct {
+	command        *exec.Cmd
+	exited         chan struct{}
+	exitError      error // valid after exited is closed
+	isExitExpected atomic.Bool
+}
+
+func (p *childProcess) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *childProcess) getHandle() *process.Process {
+	return &process.Process{Pid: int32(p.command.Process.Pid)}
+}
+
+func (n *Node) startProcess() error {
+	if os.Getenv(configVariable) != "" {
+		return errors.New("a node process started a cluster: call localcluster.RunNodeIfRequested first")
+	}
+	log, err := os.OpenFile(n.LogPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	options := n.cluster.options
+	command := exec.Command(options.Executable, "node", "--config", n.ConfigPath)
+	command.Env = append(append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0", configVariable+"="+n.ConfigPath), options.Environment...)
+	command.Stdout, command.Stderr, command.SysProcAttr = log, log, buildProcessAttributes()
+	if _, err := command.StdinPipe(); err != nil {
+		return err
+	}
+	p := &childProcess{command: command, exited: make(chan struct{})}
+	started := make(chan error)
+	go n.superviseProcess(p, started)
+	if err := <-started; err != nil {
+		return err
+	}
+	n.process, n.isPaused = p, false
+	return nil
+}
+
+func (n *Node) superviseProcess(p *childProcess, started chan<- error) {
+	// Linux sends the parent-death signal when the thread that started the child exits.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	err := p.command.Start()
+	if started <- err; err != nil {
+		return
+	}
+	defer close(p.exited)
+	if p.exitError = p.command.Wait(); !p.isExitExpected.Load() {
+		n.cluster.recordFailure(fmt.Errorf("node %d exited by itself (%v). End of %s:\n%s", n.ID, p.command.ProcessState, n.LogPath, n.readLogTail()))
+	}
+}
+
+func (n *Node) readLogTail() []byte {
+	log, _ := os.ReadFile(n.LogPath)
+	return log[max(0, len(log)-logTailBytes):]
+}
+
+// endProcess sends signal to a running process, waits for its exit and returns its exit error.
+func (n *Node) endProcess(signal os.Signal) error {
+	p := n.process
+	if p == nil {
+		return nil
+	}
+	_, _ = n.sampleProcess() // records the peak RSS
+	p.isExitExpected.Store(true)
+	_ = p.command.Process.Signal(signal) // fails if the process has exited
+	if n.isPaused && signal != os.Kill {
+		_ = p.getHandle().Resume()
+	}
+	defer time.AfterFunc(stopTimeout, func() { _ = p.command.Process.Kill() }).Stop()
+	<-p.exited
+	n.pastUsage.CPUTime += p.command.ProcessState.UserTime() + p.command.ProcessState.SystemTime()
+	n.process = nil
+	return p.exitError
+}
+
+// Kill sends SIGKILL and waits for the exit. It does nothing to a stopped node.
+func (n *Node) Kill() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.killLocked()
+}
+
+func (n *Node) killLocked() error {
+	err := n.endProcess(os.Kill)
+	if _, isExitStatus := errors.AsType[*exec.ExitError](err); isExitStatus {
+		return nil
+	}
+	return err
+}
+
+// Stop sends SIGTERM, waits for the exit and returns an error unless it was clean.
+func (n *Node) Stop() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if err := n.endProcess(syscall.SIGTERM); err != nil {
+		return fmt.Errorf("stop node %d: %w\n%s", n.ID, err, n.readLogTail())
+	}
+	return nil
+}
+
+// Restart kills the node if it is running, and starts it. It does not wait for readiness.
+func (n *Node) Restart() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isClosed {
+		return fmt.Errorf("start node %d: the cluster is closed", n.ID)
+	}
+	if err := n.killLocked(); err != nil {
+		return err
+	}
+	return n.startProcess()
+}
+
+func (n *Node) close() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isClosed = true
+	return n.killLocked()
+}
+
+// IsRunning reports whether the node has a process, which may be paused.
+func (n *Node) IsRunning() bool { return n.GetProcessID() != 0 }
+
+// GetProcessID returns the ID of the node's process, or 0 if it has none.
+func (n *Node) GetProcessID() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.checkRunning() != nil {
+		return 0
+	}
+	return n.process.command.Process.Pid
+}
+
+func (n *Node) checkRunning() error {
+	if n.process == nil || n.process.hasExited() {
+		return fmt.Errorf("node %d is not running", n.ID)
+	}
+	return nil
+}
+
+// Pause sends SIGSTOP.
+func (n *Node) Pause() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.setPaused(true)
+}
+
+// Resume sends SIGCONT.
+func (n *Node) Resume() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.setPaused(false)
+}
+
+func (n *Node) setPaused(isPaused bool) error {
+	if err := n.checkRunning(); err != nil {
+		return err
+	}
+	if n.isPaused = isPaused; isPaused {
+		return n.process.getHandle().Suspend()
+	}
+	return n.process.getHandle().Resume()
+}
+
+// ReloadSecrets gives the node a new certificate and the current contents of the cluster's
+// SecretsDirectory, and sends it SIGHUP.
+func (n *Node) ReloadSecrets() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if err := errors.Join(n.checkRunning(), n.exportSecrets()); err != nil {
+		return err
+	}
+	return n.process.command.Process.Signal(syscall.SIGHUP)
+}

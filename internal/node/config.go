@@ -1,0 +1,172 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"korvel.example/korvel/internal/gateway"
+	"korvel.example/korvel/internal/pki"
+	"korvel.example/korvel/internal/shard"
+)
+
+const maxConfigBytes = 1 << 20
+
+// Config is a node's configuration file. docs/configuration.md describes each key. A zero number or
+// duration selects the default.
+type Config struct {
+	NodeID           shard.NodeID `toml:"node_id"`
+	Zone             string       `toml:"zone,omitempty"`
+	GatewayOnly      bool         `toml:"gateway_only,omitempty"`
+	DataDirectory    string       `toml:"data_directory,omitempty"`
+	RuntimeDirectory string       `toml:"runtime_directory,omitempty"`
+	SecretsDirectory string       `toml:"secrets_directory,omitempty"`
+	LogLevel         slog.Level   `toml:"log_level,omitempty"`
+
+	Listen  ListenConfig   `toml:"listen"`
+	TLS     TLSConfig      `toml:"tls,omitempty"`
+	SignIn  SignInConfig   `toml:"sign_in"`
+	Service ServiceConfig  `toml:"service,omitempty"`
+	Limits  gateway.Limits `toml:"limits,omitempty"`
+	Storage StorageConfig  `toml:"storage,omitempty"`
+	Cluster ClusterConfig  `toml:"cluster"`
+}
+
+// ListenConfig holds HOST:PORT addresses. Only Client and Peer are required.
+type ListenConfig struct {
+	Client     string `toml:"client"`
+	Peer       string `toml:"peer"`
+	Operations string `toml:"operations,omitempty"`
+	Web        string `toml:"web,omitempty"`
+}
+
+// TLSConfig names a certificate to show to clients instead of the node certificate.
+type TLSConfig struct {
+	CertificateFile string `toml:"certificate_file,omitempty"`
+	KeyFile         string `toml:"key_file,omitempty"`
+}
+
+// SignInConfig is the file form of signin.Config.
+type SignInConfig struct {
+	IssuerURL              string   `toml:"issuer_url"`
+	ClientID               string   `toml:"client_id"`
+	ClientSecret           string   `toml:"client_secret,omitempty"`
+	UserClaim              string   `toml:"user_claim,omitempty"`
+	RequiredACR            []string `toml:"required_acr,omitempty"`
+	MaxAge                 Duration `toml:"max_age,omitempty"`
+	AdministratorClaim     string   `toml:"administrator_claim,omitempty"`
+	AdministratorValue     string   `toml:"administrator_value,omitempty"`
+	AllowDevelopmentIssuer bool     `toml:"allow_development_issuer,omitempty"`
+}
+
+// ServiceConfig holds the policies of the account and group services.
+type ServiceConfig struct {
+	EvictionDelay  Duration `toml:"eviction_delay,omitempty"`
+	Retention      Duration `toml:"retention,omitempty"`
+	PushInterval   Duration `toml:"push_interval,omitempty"`
+	WakeWebhookURL string   `toml:"wake_webhook_url,omitempty"`
+}
+
+// StorageConfig holds the sizes of a data node's caches and logs.
+type StorageConfig struct {
+	GroupCacheBytes        int `toml:"group_cache_bytes,omitempty"`
+	BlockCacheBytes        int `toml:"block_cache_bytes,omitempty"`
+	MemTableBytes          int `toml:"memtable_bytes,omitempty"`
+	LogRetentionBytes      int `toml:"log_retention_bytes,omitempty"`
+	SnapshotBytesPerSecond int `toml:"snapshot_bytes_per_second,omitempty"`
+	MinFreeDiskBytes       int `toml:"min_free_disk_bytes,omitempty"`
+}
+
+// ClusterConfig is the file form of cluster.Config.
+type ClusterConfig struct {
+	AdvertiseAddress  string   `toml:"advertise_address,omitempty"`
+	AccountShards     int      `toml:"account_shards,omitempty"`
+	GroupShards       int      `toml:"group_shards,omitempty"`
+	ReplicationFactor int      `toml:"replication_factor,omitempty"`
+	DeadNodeTimeout   Duration `toml:"dead_node_timeout,omitempty"`
+	InitialMembers    []Member `toml:"initial_members"`
+	SeedMembers       []Member `toml:"seed_members,omitempty"`
+	AddressOverrides  []Member `toml:"address_overrides,omitempty"`
+}
+
+// Member is the file form of cluster.Member.
+type Member struct {
+	ID      shard.NodeID `toml:"id"`
+	Address string       `toml:"address"`
+	Zone    string       `toml:"zone,omitempty"`
+}
+
+// Duration is a time.Duration that is written with a unit, such as "10m". It is a struct so that
+// the decoder refuses a bare number.
+type Duration struct{ time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// LoadConfig reads and validates a configuration file, and resolves its relative paths against the
+// file's directory.
+func LoadConfig(path string) (*Config, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	config, err := decodeConfig(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	config.SecretsDirectory = filepath.Clean(config.SecretsDirectory)
+	for _, field := range []*string{&config.DataDirectory, &config.RuntimeDirectory, &config.SecretsDirectory, &config.TLS.CertificateFile, &config.TLS.KeyFile} {
+		if *field != "" && !filepath.IsAbs(*field) {
+			*field = filepath.Join(filepath.Dir(path), *field)
+		}
+	}
+	return config, nil
+}
+
+func decodeConfig(input io.Reader) (*Config, error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxConfigBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > maxConfigBytes {
+		return nil, fmt.Errorf("the file exceeds %d bytes", maxConfigBytes)
+	}
+	config := &Config{}
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(config)
+	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := decodeError.Position()
+		return nil, fmt.Errorf("line %d: %w\n%s", line, decodeError, decodeError.String())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return config, config.Validate()
+}
+
+// Save validates the configuration and writes it to path.
+func (c *Config) Save(path string) error {
+	if err := c.Validate(); err != nil {
+		return err
+	}
+	text, err := toml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return pki.WriteSecretFile(path, text)
+}

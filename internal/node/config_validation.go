@@ -1,0 +1,62 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Validate reports every missing or malformed key. The cluster checks the rest when it starts.
+func (c *Config) Validate() error {
+	problems := findNegativeValues(reflect.ValueOf(*c), "")
+	require := func(isSet bool, key string) {
+		if !isSet {
+			problems = append(problems, fmt.Errorf("%s is required", key))
+		}
+	}
+	checkAddress := func(address, key string) {
+		_, port, _ := net.SplitHostPort(address)
+		if _, err := strconv.ParseUint(port, 10, 16); err != nil && address != "" {
+			problems = append(problems, fmt.Errorf("%s is %q, expected HOST:PORT", key, address))
+		}
+	}
+	require(c.NodeID != 0, "node_id")
+	require(c.GatewayOnly || c.DataDirectory != "", "data_directory")
+	require(c.GatewayOnly || c.RuntimeDirectory != "", "runtime_directory")
+	require(c.Listen.Client != "", "listen.client")
+	require(c.Listen.Peer != "", "listen.peer")
+	require(c.SignIn.IssuerURL != "", "sign_in.issuer_url")
+	require(c.SignIn.ClientID != "", "sign_in.client_id")
+	require(c.TLS.CertificateFile != "" || c.TLS.KeyFile == "", "tls.certificate_file")
+	require(c.TLS.CertificateFile == "" || c.TLS.KeyFile != "", "tls.key_file")
+	require(len(c.Cluster.InitialMembers) > 0, "cluster.initial_members")
+	checkAddress(c.Listen.Client, "listen.client")
+	checkAddress(c.Listen.Peer, "listen.peer")
+	checkAddress(c.Listen.Operations, "listen.operations")
+	checkAddress(c.Listen.Web, "listen.web")
+	checkAddress(c.Cluster.AdvertiseAddress, "cluster.advertise_address")
+	for _, member := range slices.Concat(c.Cluster.InitialMembers, c.Cluster.SeedMembers, c.Cluster.AddressOverrides) {
+		key := fmt.Sprintf("the address of cluster member %d", member.ID)
+		require(member.Address != "", key)
+		checkAddress(member.Address, key)
+	}
+	return errors.Join(problems...)
+}
+
+// findNegativeValues returns an error for each negative number or duration in value, whose key is key.
+func findNegativeValues(value reflect.Value, key string) (problems []error) {
+	if value.CanInt() && value.Int() < 0 && key != "log_level" {
+		return []error{fmt.Errorf("%s is %v, expected a positive value", key, value)}
+	}
+	if value.Kind() == reflect.Struct {
+		for field, fieldValue := range value.Fields() {
+			name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+			problems = append(problems, findNegativeValues(fieldValue, strings.Trim(key+"."+name, "."))...)
+		}
+	}
+	return problems
+}

@@ -1,0 +1,213 @@
+// Package node assembles a delivery node from its configuration file: the cluster member, the
+// account and group services, the gateway and the operations endpoints.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
+
+	"korvel.example/korvel/internal/account/accountservice"
+	"korvel.example/korvel/internal/admin"
+	"korvel.example/korvel/internal/cluster"
+	"korvel.example/korvel/internal/gateway"
+	"korvel.example/korvel/internal/group/groupservice"
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	drainTimeout        = 3 * time.Second
+	defaultPushInterval = 5 * time.Millisecond
+)
+
+// node is a running delivery node.
+type node struct {
+	config         *Config
+	logger         *slog.Logger
+	secrets        secretStore
+	signIn         *signin.Verifier
+	accountMetrics *accountservice.Metrics
+	member         *cluster.Node
+	gateway        *gateway.Gateway
+	grpcServer     *grpc.Server
+	httpServers    []*http.Server
+	serveErrors    chan error
+}
+
+// Run runs the node that the file configPath describes, until ctx ends or the node fails. It logs
+// JSON to standard error, and reloads certificates and keys on SIGHUP.
+func Run(ctx context.Context, configPath string) (err error) {
+	reloads := make(chan os.Signal, 1)
+	signal.Notify(reloads, syscall.SIGHUP)
+	defer signal.Stop(reloads)
+	config, err := LoadConfig(configPath)
+	if err != nil {
+		return err
+	}
+	n := &node{config: config, accountMetrics: accountservice.NewMetrics(), serveErrors: make(chan error, 3)}
+	n.logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))
+	if err := n.secrets.reload(config); err != nil {
+		return err
+	}
+	if n.signIn, err = signin.NewVerifier(config.SignIn.buildVerifierConfig()); err != nil {
+		return fmt.Errorf("%s: sign_in: %w", configPath, err)
+	}
+	if n.member, err = cluster.Start(n.buildClusterConfig(ctx)); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.shutDown()) }()
+	if err := n.startServers(); err != nil {
+		return err
+	}
+	n.logger.Info("node started", "node_id", config.NodeID, "client_address", config.Listen.Client, "peer_address", config.Listen.Peer)
+	return n.waitForExit(ctx, reloads)
+}
+
+func (n *node) waitForExit(ctx context.Context, reloads <-chan os.Signal) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-n.member.Failed():
+			return err
+		case err := <-n.serveErrors:
+			return err
+		case <-reloads:
+			if err := n.secrets.reload(n.config); err != nil {
+				n.logger.Error("reloading secrets failed, the previous ones stay in use", "error", err)
+			} else {
+				n.logger.Info("secrets reloaded")
+			}
+		}
+	}
+}
+
+func (c SignInConfig) buildVerifierConfig() signin.Config {
+	return signin.Config{
+		IssuerURL: c.IssuerURL, ClientID: c.ClientID, UserClaim: c.UserClaim, RequiredACR: c.RequiredACR, MaxAge: c.MaxAge.Duration,
+		AdministratorClaim: c.AdministratorClaim, AdministratorValue: c.AdministratorValue, AllowDevelopmentIssuer: c.AllowDevelopmentIssuer,
+	}
+}
+
+// ConvertMembers returns members as the cluster package's type.
+func ConvertMembers(members []Member) (converted []cluster.Member) {
+	for _, member := range members {
+		converted = append(converted, cluster.Member(member))
+	}
+	return converted
+}
+
+func (n *node) buildClusterConfig(ctx context.Context) cluster.Config {
+	c, storage := n.config, n.config.Storage
+	overrides := map[shard.NodeID]string{}
+	for _, member := range c.Cluster.AddressOverrides {
+		overrides[member.ID] = member.Address
+	}
+	return cluster.Config{
+		NodeID: c.NodeID, Zone: c.Zone, GatewayOnly: c.GatewayOnly,
+		ListenAddress: c.Listen.Peer, AdvertiseAddress: c.Cluster.AdvertiseAddress, AddressOverrides: overrides,
+		TLS:           n.secrets.newPeerTLSConfig(),
+		DataDirectory: c.DataDirectory, RuntimeDirectory: c.RuntimeDirectory,
+		InitialMembers: ConvertMembers(c.Cluster.InitialMembers), SeedMembers: ConvertMembers(c.Cluster.SeedMembers),
+		Layout:            shard.Layout{AccountShardCount: c.Cluster.AccountShards, GroupShardCount: c.Cluster.GroupShards},
+		ReplicationFactor: c.Cluster.ReplicationFactor, DeadNodeTimeout: c.Cluster.DeadNodeTimeout.Duration,
+		Tuning: shard.Tuning{
+			BlockCacheBytes: storage.BlockCacheBytes, MemTableBytes: storage.MemTableBytes, LogRetentionBytes: storage.LogRetentionBytes,
+			SnapshotBytesPerSecond: storage.SnapshotBytesPerSecond, MinFreeDiskBytes: storage.MinFreeDiskBytes,
+		},
+		Services: n.buildServices(ctx),
+		Logger:   n.logger,
+	}
+}
+
+func (n *node) buildServices(ctx context.Context) map[shard.Kind]shard.ServiceFactory {
+	publisher, policy := &gateway.Publisher{}, n.config.Service
+	accounts := accountservice.Config{
+		Issuer: &n.secrets, KeySet: &n.secrets, SignIn: n.signIn,
+		PublishUpdate: publisher.PublishAccountUpdate, IsOnline: publisher.IsOnline,
+		EvictionDelay: policy.EvictionDelay.Duration, Metrics: n.accountMetrics, Logger: n.logger,
+	}
+	if policy.WakeWebhookURL != "" {
+		accounts.WakeDevices = accountservice.NewWebhook(ctx, policy.WakeWebhookURL, n.logger).WakeDevices
+	}
+	groups := groupservice.Config{
+		IssuerKeys: &n.secrets, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
+		Retention: policy.Retention.Duration, CacheBytes: n.config.Storage.GroupCacheBytes, Logger: n.logger,
+	}
+	return map[shard.Kind]shard.ServiceFactory{
+		shard.KindAccount: publisher.WrapFactory(accountservice.NewFactory(accounts)),
+		shard.KindGroup:   publisher.WrapFactory(groupservice.NewFactory(groups)),
+	}
+}
+
+func (n *node) startServers() error {
+	n.gateway = gateway.Start(gateway.Config{
+		Router: n.member.Router(), BuildHello: n.secrets.buildHello, Limits: n.config.Limits,
+		PushInterval: cmp.Or(n.config.Service.PushInterval.Duration, defaultPushInterval),
+	})
+	n.grpcServer = gateway.NewGRPCServer(n.gateway, n.secrets.newClientTLSConfig())
+	healthpb.RegisterHealthServer(n.grpcServer, healthServer{node: n})
+	adminServer := admin.NewServer(admin.Config{Router: n.member.Router(), SignIn: n.signIn, GetClusterStatus: n.member.GetStatus})
+	korvelv1.RegisterAdminServer(n.grpcServer, adminServer)
+	reflection.Register(n.grpcServer)
+	listener, err := net.Listen("tcp", n.config.Listen.Client)
+	if err != nil {
+		return fmt.Errorf("listen.client: %w", err)
+	}
+	go func() { n.serveErrors <- n.grpcServer.Serve(listener) }()
+	console := admin.NewConsole(adminServer, n.config.SignIn.ClientSecret)
+	return errors.Join(
+		n.startHTTPServer("listen.web", &http.Server{Addr: n.config.Listen.Web, Handler: console, TLSConfig: n.secrets.newClientTLSConfig()}),
+		n.startHTTPServer("listen.operations", &http.Server{Addr: n.config.Listen.Operations, Handler: n.buildOperationsHandler()}),
+	)
+}
+
+// startHTTPServer serves in the background, unless server.Addr, the value of key, is empty.
+func (n *node) startHTTPServer(key string, server *http.Server) error {
+	if server.Addr == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", server.Addr)
+	if err != nil {
+		return fmt.Errorf("%s: %w", key, err)
+	}
+	server.ReadHeaderTimeout, server.IdleTimeout = 10*time.Second, 2*time.Minute
+	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug)
+	n.httpServers = append(n.httpServers, server)
+	go func() {
+		if server.TLSConfig != nil {
+			n.serveErrors <- server.ServeTLS(listener, "", "")
+		} else {
+			n.serveErrors <- server.Serve(listener)
+		}
+	}()
+	return nil
+}
+
+// shutDown answers the requests in flight, disconnects the clients and hands over leadership.
+func (n *node) shutDown() error {
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	n.gateway.Drain(ctx)
+	n.gateway.Close()
+	context.AfterFunc(ctx, n.grpcServer.Stop)
+	n.grpcServer.GracefulStop()
+	for _, server := range n.httpServers {
+		_ = server.Close()
+	}
+	return n.member.Close()
+}

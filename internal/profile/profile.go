@@ -1,0 +1,70 @@
+// Package profile defines the file that tells command-line clients how to reach a cluster.
+package profile
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"korvel.example/korvel/internal/pki"
+)
+
+const (
+	// FileName is the name of the profile in a cluster's directory.
+	FileName = "profile.json"
+	// EnvironmentVariable names the default profile of the command-line clients.
+	EnvironmentVariable = "KORVEL_PROFILE"
+)
+
+// Profile holds no secret.
+type Profile struct {
+	// Addresses are the nodes' client addresses.
+	Addresses []string `json:"addresses"`
+	// CAFile holds the authorities of the nodes' certificates. Empty selects the system's.
+	CAFile    string `json:"ca_file,omitempty"`
+	IssuerURL string `json:"issuer_url"`
+	ClientID  string `json:"client_id"`
+	// IsDevelopment means that the issuer is a signin.DevelopmentIssuer, which needs no browser.
+	IsDevelopment bool `json:"development,omitempty"`
+}
+
+// Load reads a profile, and resolves a relative CAFile against the directory of path.
+func Load(path string) (p Profile, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return p, err
+	}
+	defer file.Close()
+	decoder := json.NewDecoder(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&p); err != nil {
+		return p, fmt.Errorf("profile %s: %w", path, err)
+	}
+	if p.CAFile != "" && !filepath.IsAbs(p.CAFile) {
+		p.CAFile = filepath.Join(filepath.Dir(path), p.CAFile)
+	}
+	return p, nil
+}
+
+// Save writes the profile to path.
+func (p Profile) Save(path string) error {
+	text, err := json.MarshalIndent(p, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+// LoadTLSConfig returns a configuration that verifies the nodes.
+func (p Profile) LoadTLSConfig() (config *tls.Config, err error) {
+	config = &tls.Config{MinVersion: tls.VersionTLS13}
+	if p.CAFile != "" {
+		config.RootCAs, err = pki.LoadTrust(p.CAFile)
+	}
+	return config, err
+}
