@@ -11,6 +11,10 @@ import (
 // outerLeafExtensions advertises the component that every derived leaf carries.
 var outerLeafExtensions = mls.Extensions{}.WithListedComponent(mls.ComponentAppComponents, ComponentID)
 
+// outerCapabilities is set explicitly, so that a new leaf inherits nothing from
+// one that a removed device created.
+var outerCapabilities = mls.NewCapabilities(outerSuite, mls.CredentialBasic)
+
 // derivationInfo is the draft's DerivationInfoTBE with its context.
 type derivationInfo struct {
 	epoch           *Epoch
@@ -56,7 +60,10 @@ func (info derivationInfo) buildLeafOptions(encryptionKey mls.KeyPair) (options 
 
 // buildLeafIdentity describes a leaf that has no extensions yet.
 func (e *Epoch) buildLeafIdentity(encryptionKey mls.KeyPair) mls.LeafOptions {
-	return mls.LeafOptions{Credential: mls.NewBasicCredential(e.Credential()), SignatureKey: e.signingKey, EncryptionKey: encryptionKey}
+	return mls.LeafOptions{
+		Credential: mls.NewBasicCredential(e.Credential()), SignatureKey: e.signingKey, EncryptionKey: encryptionKey,
+		Capabilities: &outerCapabilities,
+	}
 }
 
 // encryptedDerivationInfo is the draft's DerivationInfo.

@@ -138,7 +138,10 @@ func (e *Epoch) retainUpload(upload keyPackageUpload) {
 	e.modify(func() {
 		if e.consumeGenerationLocked(upload.operation) {
 			for _, material := range upload.materials {
-				e.keyPackages[material.ref] = material
+				// A reference is only a claim, so it must not displace an earlier seed.
+				if e.keyPackages[material.ref] == nil {
+					e.keyPackages[material.ref] = material
+				}
 			}
 		}
 	})

@@ -12,6 +12,10 @@ func TestSiblingJoinsWithUploadedKeyPackage(t *testing.T) {
 	batch := mustSucceed(laptop.keyring.CreateKeyPackages(laptop.reserveGeneration(), KeyPackageOptions{Count: 1, LastResort: true}))
 	singleUse, lastResort := batch.KeyPackages[0], batch.KeyPackages[1]
 	requireError(t, phone.keyring.ProcessKeyPackageUpload(batch.Upload), nil)
+	// An upload that claims the same references must not replace their seeds.
+	conflicting := mustSucceed(decode("upload", batch.Upload, readKeyPackageUpload))
+	conflicting.operation.Generation++
+	requireError(t, phone.keyring.ProcessKeyPackageUpload(conflicting.marshal()), nil)
 	for _, keyPackage := range []*mls.KeyPackage{singleUse, lastResort, lastResort} {
 		phone.saveAndReload(t)
 		invitation := inviteToPeerGroup(keyPackage)
