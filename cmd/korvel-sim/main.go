@@ -1,0 +1,43 @@
+// Command korvel-sim runs workloads against a Korvel cluster and checks the recorded client
+// histories against the promises P1-P7. See docs/workloads.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/sibling"
+)
+
+const (
+	exitViolation = 1
+	exitError     = 2
+)
+
+func main() {
+	localcluster.RunNodeIfRequested()
+	sibling.RunIfRequested()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	if stop(); err == nil {
+		return
+	}
+	fmt.Fprintln(os.Stderr, "korvel-sim:", err)
+	if errors.Is(err, errViolation) {
+		os.Exit(exitViolation)
+	}
+	os.Exit(exitError)
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{Use: "korvel-sim", Short: "Run workloads and check Korvel's promises", SilenceUsage: true, SilenceErrors: true}
+	root.AddCommand(newRunCommand(), newCheckCommand(), newPlanCommand(), newPlotCommand())
+	return root
+}

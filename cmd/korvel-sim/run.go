@@ -1,0 +1,128 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	_ "net/http/pprof" // Served with --pprof-address.
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvel.example/korvel/internal/sim/endpoint"
+	"korvel.example/korvel/internal/sim/plan"
+	"korvel.example/korvel/internal/sim/runner"
+	"korvel.example/korvel/internal/sim/workload"
+)
+
+type runFlags struct {
+	runner.Options
+	endpoint                                  endpoint.Endpoint
+	reportPath, parentDirectory, pprofAddress string
+	seed                                      int64
+	skipFaults                                bool
+}
+
+func newRunCommand() *cobra.Command {
+	var f runFlags
+	command := &cobra.Command{
+		Use: "run WORKLOAD.toml", Short: "Run a workload and check its history", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if f.Workload, err = workload.Load(arguments[0]); err != nil {
+				return err
+			}
+			if command.Flags().Changed("seed") {
+				f.Workload.Seed = f.seed
+			}
+			if len(f.endpoint.Addresses) > 0 {
+				f.External = &f.endpoint
+			}
+			if err := errors.Join(f.validateFlags(), startProfiler(f.pprofAddress)); err != nil {
+				return err
+			}
+			return f.runWorkload(command)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&f.reportPath, "report", "", "write the JSON report to this file")
+	flags.StringVar(&f.HistoryPath, "history", "", "keep the history in this file")
+	flags.StringVar(&f.parentDirectory, "directory", "", "keep node data, stores and logs in a new subdirectory of this directory (default: temporary)")
+	flags.Int64Var(&f.seed, "seed", 0, "replace the workload's seed")
+	flags.StringSliceVar(&f.endpoint.Addresses, "addresses", nil, "use the running cluster at these host:port addresses")
+	flags.StringVar(&f.endpoint.CACertificatePath, "ca-certificate", "", "PEM certificate of the running cluster's authority")
+	flags.StringVar(&f.endpoint.IssuerURL, "issuer-url", "", "development sign-in issuer that the running cluster trusts")
+	flags.BoolVar(&f.skipFaults, "skip-faults", false, "with --addresses: run without injecting the workload's faults")
+	flags.IntVar(&f.WorkerIndex, "worker-index", 0, "this worker's index, from 0")
+	flags.IntVar(&f.WorkerCount, "worker-count", 1, "number of workers")
+	flags.StringVar(&f.pprofAddress, "pprof-address", "", "serve this worker's /debug/pprof at host:port")
+	command.MarkFlagsRequiredTogether("addresses", "ca-certificate", "issuer-url")
+	return command
+}
+
+func (f *runFlags) validateFlags() error {
+	switch hasFaults := len(f.Workload.Faults) > 0 || f.Workload.RandomFaults != nil; {
+	case f.WorkerIndex < 0 || f.WorkerIndex >= f.WorkerCount:
+		return fmt.Errorf("--worker-index is %d, expected at least 0 and less than --worker-count %d", f.WorkerIndex, f.WorkerCount)
+	case f.WorkerCount > 1 && (f.External == nil || f.HistoryPath == "" || f.reportPath != ""):
+		return errors.New("--worker-count above 1 needs --addresses and --history, and no --report: `korvel-sim check` merges the histories")
+	case f.skipFaults && f.External == nil:
+		return errors.New("--skip-faults needs --addresses")
+	case hasFaults && f.External != nil && !f.skipFaults:
+		return errors.New("faults cannot be injected into the cluster at --addresses: pass --skip-faults and inject them by other means")
+	case f.reportPath != "":
+		_, err := os.Stat(filepath.Dir(f.reportPath))
+		return err
+	}
+	return nil
+}
+
+func startProfiler(address string) error {
+	if address == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err == nil {
+		go func() { _ = (&http.Server{ReadHeaderTimeout: time.Minute}).Serve(listener) }()
+	}
+	return err
+}
+
+func (f *runFlags) runWorkload(command *cobra.Command) (err error) {
+	if err = os.MkdirAll(cmp.Or(f.parentDirectory, os.TempDir()), 0o700); err != nil {
+		return err
+	}
+	if f.Directory, err = os.MkdirTemp(f.parentDirectory, "korvel-sim-"); err != nil {
+		return err
+	}
+	if f.parentDirectory == "" {
+		defer os.RemoveAll(f.Directory)
+	}
+	f.HistoryPath, f.Progress = cmp.Or(f.HistoryPath, filepath.Join(f.Directory, "history")), command.ErrOrStderr()
+	if err := runner.Run(command.Context(), f.Options); err != nil || f.WorkerCount > 1 {
+		return err
+	}
+	return checkHistories(command.OutOrStdout(), f.reportPath, f.HistoryPath)
+}
+
+func newPlanCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "plan WORKLOAD.toml", Short: "Validate a workload and print its size and faults", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			w, err := workload.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			p, membershipCount := plan.Build(w), 0
+			for _, user := range p.Users {
+				membershipCount += user.GroupCount
+			}
+			fmt.Fprintf(command.OutOrStdout(), "%q: %d users, %d devices, %d groups, %d memberships, %d revocations, %d faults\n",
+				w.Name, len(p.Users), p.DeviceCount, len(p.Groups), membershipCount, len(p.Revocations), len(p.ListFaults()))
+			return nil
+		},
+	}
+}

@@ -1,0 +1,140 @@
+// Package observe reduces the callbacks of the SDK and its transport to history entries.
+package observe
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// A plaintext starts with its scheduled time and a random nonce, 8 bytes each, as far as they fit.
+const (
+	timeBytes   = 8
+	headerBytes = 16
+)
+
+// Sink receives the entries of one device. Its methods are called concurrently.
+type Sink interface {
+	RecordAttempt(*history.Attempt)
+	RecordGenerations(*history.Generations)
+	RecordView(history.View)
+	RecordEvent(Event)
+}
+
+// Event is a device.Event without its plaintext.
+type Event struct {
+	Kind                          device.EventKind
+	Group, Sequence, LastSequence uint64
+	// ScheduledTime is zero for a message that is not measured.
+	ScheduledTime int64
+}
+
+// GetGroupKey returns the number that identifies groupID in a history.
+func GetGroupKey(groupID []byte) uint64 {
+	if len(groupID) != korvelv1.GroupIDBytes {
+		return 0
+	}
+	return binary.BigEndian.Uint64(groupID[8:])
+}
+
+// BuildPlaintext returns a message of size bytes that carries scheduledTime.
+func BuildPlaintext(size int, scheduledTime int64) []byte {
+	plaintext := make([]byte, max(size, headerBytes))
+	binary.BigEndian.PutUint64(plaintext, uint64(scheduledTime))
+	binary.BigEndian.PutUint64(plaintext[timeBytes:], rand.Uint64())
+	return plaintext[:size]
+}
+
+// BuildMessageView returns the view of a message that sender sent or that a device received.
+func BuildMessageView(group device.GroupID, sequence uint64, sender string, plaintext []byte) history.View {
+	return history.View{
+		Group: GetGroupKey(group[:]), Sequence: sequence, Kind: korvelv1.Record_MESSAGE,
+		Digest: xxhash.Sum64String(sender) ^ history.ComputeDigest(plaintext), IsShort: len(plaintext) < headerBytes,
+	}
+}
+
+// AttachSink sets the callbacks of config so that the device's events reach sink.
+func AttachSink(config *device.Config, sink Sink) {
+	config.DeliverOwnMessages = true
+	config.HandleEvent = func(e device.Event) {
+		event := Event{Kind: e.Kind, Group: GetGroupKey(e.Group[:]), Sequence: e.Sequence, LastSequence: e.LastSequence}
+		if e.Kind == device.EventMessage {
+			sink.RecordView(BuildMessageView(e.Group, e.Sequence, e.Sender, e.Plaintext))
+			if len(e.Plaintext) >= timeBytes {
+				event.ScheduledTime = int64(binary.BigEndian.Uint64(e.Plaintext))
+			}
+		}
+		sink.RecordEvent(event)
+	}
+	config.Observe = func(o device.Observation) {
+		switch o.Kind {
+		case device.ObservedCommit:
+			sink.RecordView(history.View{
+				Group: GetGroupKey(o.Group[:]), Sequence: o.Sequence, Kind: korvelv1.Record_COMMIT,
+				Digest: history.ComputeDigest(o.Commit), Epoch: o.Epoch + 1, Authenticator: history.ComputeDigest(o.EpochAuthenticator),
+			})
+		case device.ObservedGeneration:
+			sink.RecordGenerations(&history.Generations{Ratchet: computeRatchet(o.EpochID, uint32(o.OperationType)), First: o.Generation, Count: 1, Used: true})
+		}
+	}
+}
+
+func computeRatchet(epochID []byte, operationType uint32) uint64 {
+	return history.ComputeDigest(epochID) + uint64(operationType)
+}
+
+// RecordAttempt passes one transmission, and the generations that it reserved, to sink.
+func RecordAttempt(sink Sink, a transport.Attempt) {
+	request, response := a.Request, a.Response
+	for _, reserved := range append([]*korvelv1.GenerationRange{response.GetGenerationRange()}, response.GetGenerations()...) {
+		if reserved.GetCount() > 0 {
+			sink.RecordGenerations(&history.Generations{Ratchet: computeRatchet(reserved.EpochId, reserved.OperationType), First: reserved.First, Count: reserved.Count})
+		}
+	}
+	attempt := &history.Attempt{
+		Start: history.ConvertTime(a.Start), Duration: a.End.Sub(a.Start).Microseconds(),
+		Code: response.GetError().GetCode(), Group: GetGroupKey(request.GroupId),
+	}
+	switch body := request.Body.(type) {
+	case *korvelv1.Request_Ping, *korvelv1.Request_CloseSession:
+		return
+	case *korvelv1.Request_Send:
+		attempt.Operation, attempt.Sequence = history.Attempt_SEND, response.GetSend().GetSequence()
+		attempt.Digest = history.ComputeDigest(body.Send.Message)
+		if len(body.Send.GenerationId) > 0 {
+			attempt.GenerationDigest = history.ComputeDigest(body.Send.GenerationId)
+		}
+	case *korvelv1.Request_Commit:
+		describeCommit(attempt, body.Commit.Commit, response.GetCommit())
+	default:
+		attempt.Name = strings.TrimPrefix(fmt.Sprintf("%T", body), "*korvelv1.Request_")
+		if response.GetAuthenticate().GetState() == korvelv1.Device_REVOKED {
+			attempt.Code = korvelv1.Error_DEVICE_REVOKED
+		}
+	}
+	sink.RecordAttempt(attempt)
+}
+
+func describeCommit(attempt *history.Attempt, commit []byte, response *korvelv1.CommitResponse) {
+	attempt.Operation, attempt.Sequence, attempt.Digest = history.Attempt_COMMIT, response.GetSequence(), history.ComputeDigest(commit)
+	if response.GetConflict() != nil {
+		attempt.Code = korvelv1.Error_WRONG_EPOCH
+	}
+	message, err := mls.ParseMessage(commit)
+	if err != nil || message.Public == nil || message.Public.Commit == nil {
+		return
+	}
+	attempt.Epoch = message.Public.Epoch
+	if path := message.Public.Commit.Path; path != nil {
+		attempt.GenerationDigest = history.ComputeDigest(path.Leaf.EncryptionKey)
+	}
+}

@@ -1,0 +1,95 @@
+package runner
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"korvel.example/korvel/internal/signin"
+	"korvel.example/korvel/internal/sim/history"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	administratorCallTimeout = 5 * time.Second
+	// The administrator polls at a tenth of the time since the report, within these limits.
+	minPollInterval = 10 * time.Millisecond
+	maxPollInterval = 500 * time.Millisecond
+)
+
+// administrator is a help desk client that moves to the next node after a failure.
+type administrator struct {
+	worker     *worker
+	nodeIndex  int
+	connection *grpc.ClientConn
+	token      string
+}
+
+type administratorCall func(context.Context, korvelv1.AdminClient) (*korvelv1.RevocationStatus, error)
+
+func (a *administrator) close() {
+	if a.connection != nil {
+		a.connection.Close()
+		a.connection = nil
+	}
+}
+
+func (a *administrator) callOnce(ctx context.Context, call administratorCall) (_ *korvelv1.RevocationStatus, err error) {
+	ctx, cancel := context.WithTimeout(ctx, administratorCallTimeout)
+	defer cancel()
+	if w := a.worker; a.connection == nil {
+		if a.token, err = w.endpoint.BuildSignIn(signin.DevelopmentAdministrator)(ctx, rand.Text()); err != nil {
+			return nil, err
+		}
+		address := w.endpoint.Addresses[a.nodeIndex%len(w.endpoint.Addresses)]
+		if a.connection, err = grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(w.tlsConfig)), grpc.WithNoProxy()); err != nil {
+			return nil, err
+		}
+	}
+	return call(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+a.token), korvelv1.NewAdminClient(a.connection))
+}
+
+func (a *administrator) callWithRetry(ctx context.Context, call administratorCall) (*korvelv1.RevocationStatus, error) {
+	for {
+		result, err := a.callOnce(ctx, call)
+		switch status.Code(err) {
+		case codes.OK, codes.NotFound, codes.InvalidArgument, codes.PermissionDenied, codes.Unimplemented:
+			return result, err
+		}
+		a.close()
+		if a.nodeIndex++; !sleepFor(ctx, 10*minPollInterval) {
+			return nil, err
+		}
+	}
+}
+
+func (r *revocation) fetchStatus(ctx context.Context, a *administrator, listPending bool) (*korvelv1.RevocationStatus, error) {
+	return a.callWithRetry(ctx, func(ctx context.Context, client korvelv1.AdminClient) (*korvelv1.RevocationStatus, error) {
+		return client.GetRevocation(ctx, &korvelv1.GetDeviceRevocationRequest{User: r.stolen.User(), DeviceKey: r.stolen.id[:], ListPending: listPending})
+	})
+}
+
+// reportAsAdministrator revokes the stolen device, and polls the status until ctx ends.
+func (r *revocation) reportAsAdministrator(ctx context.Context) error {
+	a, start := &administrator{worker: r.worker, nodeIndex: r.User}, time.Now()
+	defer a.close()
+	result, err := a.callWithRetry(ctx, func(ctx context.Context, client korvelv1.AdminClient) (*korvelv1.RevocationStatus, error) {
+		return client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: r.stolen.User(), DeviceKey: r.stolen.id[:]})
+	})
+	for err == nil {
+		r.handleStatus(history.GetTime(), result)
+		sleepFor(ctx, min(max(time.Since(start)/10, minPollInterval), maxPollInterval))
+		result, err = r.fetchStatus(ctx, a, false)
+	}
+	if ctx.Err() != nil && isClosed(r.acknowledged) {
+		return nil
+	}
+	return fmt.Errorf("no acknowledged status: %w", err)
+}

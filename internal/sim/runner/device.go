@@ -1,0 +1,214 @@
+package runner
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/internal/sim/observe"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// Group indexes outside the plan.
+const (
+	barrierGroup       = 1 << 40
+	firstStaleAddGroup = 1 << 41
+)
+
+func (w *worker) formatUserName(user int) string {
+	return fmt.Sprintf("user%d@%s-%d", user, w.Workload.Name, w.Workload.Seed)
+}
+
+func parseUserName(name string) uint32 {
+	digits, _, _ := strings.Cut(strings.TrimPrefix(name, "user"), "@")
+	user, _ := strconv.Atoi(digits)
+	return uint32(user)
+}
+
+// buildGroupID returns an ID that is unique to the workload and seed, and ends with group.
+func (w *worker) buildGroupID(group int) (id device.GroupID) {
+	binary.BigEndian.PutUint64(id[:], history.ComputeDigest(fmt.Append(nil, w.Workload.Name, w.Workload.Seed, group)))
+	binary.BigEndian.PutUint64(id[8:], uint64(group))
+	return id
+}
+
+// isLocal reports whether this worker hosts user. Ordinary users are split into contiguous ranges,
+// which keeps organizations together. Revoked users, who cost processes, are spread evenly.
+func (w *worker) isLocal(user int) bool {
+	revokedCount := len(w.plan.Revocations)
+	if user < revokedCount {
+		return user%w.WorkerCount == w.WorkerIndex
+	}
+	return (user-revokedCount)*w.WorkerCount/(len(w.plan.Users)-revokedCount) == w.WorkerIndex
+}
+
+// getFirstDevice returns nil if another worker hosts user.
+func (w *worker) getFirstDevice(user int) *simulatedDevice {
+	return w.devices[w.plan.Users[user].FirstDevice]
+}
+
+// getOwner returns nil if another worker hosts the group's owner.
+func (w *worker) getOwner(group int) *simulatedDevice {
+	return w.getFirstDevice(int(w.plan.Groups[group].Members[0]))
+}
+
+// listDevices returns the local devices that satisfy isSelected.
+func (w *worker) listDevices(isSelected func(*simulatedDevice) bool) (devices []*simulatedDevice) {
+	for _, d := range w.devices {
+		if d != nil && isSelected(d) {
+			devices = append(devices, d)
+		}
+	}
+	return devices
+}
+
+func (w *worker) listOnlineDevices() []*simulatedDevice {
+	return w.listDevices(func(d *simulatedDevice) bool { return d.isOnline })
+}
+
+func (w *worker) dialClient(addresses ...string) *transport.Client {
+	return transport.Dial(transport.Config{Addresses: addresses, TLS: w.tlsConfig, Observe: func(attempt transport.Attempt) {
+		if len(attempt.DeviceKey) != len(device.ID{}) {
+			return
+		}
+		if d, ok := w.devicesByID.Load(device.ID(attempt.DeviceKey)); ok {
+			observe.RecordAttempt(d.(*simulatedDevice), attempt)
+		}
+	}})
+}
+
+// simulatedDevice is one device of the plan, and the observe.Sink of its events.
+type simulatedDevice struct {
+	// Device is nil while the device is closed or runs in its own process.
+	*device.Device
+	worker      *worker
+	id          device.ID
+	index, user int
+	// isOnline marks a background device that is connected in the measured phase.
+	isOnline, isStolen bool
+	// connectionMutex is read-locked by operations, so that a reconnect does not abort them.
+	connectionMutex sync.RWMutex
+	commitCount     atomic.Int64
+
+	streamMutex sync.Mutex
+	streams     map[uint64]*stream
+}
+
+type stream struct {
+	*history.Stream
+	isRunEnded bool
+}
+
+func (d *simulatedDevice) buildConfig() device.Config {
+	w, user := d.worker, d.worker.formatUserName(d.user)
+	config := device.Config{
+		User: user, Name: fmt.Sprintf("device%d", d.index), Client: w.clients[d.index%len(w.clients)],
+		SignIn: w.endpoint.BuildSignIn(user), Shared: w.shared, Logger: w.logger.With("device", d.index),
+		KeyPackageCount: -1, SelfUpdateInterval: -1,
+	}
+	observe.AttachSink(&config, d)
+	return config
+}
+
+func (d *simulatedDevice) setDevice(opened *device.Device) {
+	d.Device, d.id = opened, opened.ID()
+	d.worker.devicesByID.Store(d.id, d)
+}
+
+// messageSender is a device in this process or in its own.
+type messageSender interface {
+	Send(context.Context, device.GroupID, []byte) (device.Position, error)
+}
+
+// sendMessage sends plaintext through sender, which runs d, and records the sender's view of it.
+func (d *simulatedDevice) sendMessage(ctx context.Context, sender messageSender, group device.GroupID, plaintext []byte) (sequence uint64, err error) {
+	position, err := sender.Send(ctx, group, plaintext)
+	if err == nil {
+		d.RecordView(observe.BuildMessageView(group, position.Sequence, d.worker.formatUserName(d.user), plaintext))
+	}
+	return position.Sequence, err
+}
+
+// RecordAttempt implements observe.Sink. Reads are kept only for a stolen device.
+func (d *simulatedDevice) RecordAttempt(attempt *history.Attempt) {
+	if attempt.Operation == history.Attempt_OTHER && !d.isStolen {
+		return
+	}
+	if attempt.Operation == history.Attempt_COMMIT && attempt.IsAccepted() {
+		d.commitCount.Add(1)
+	}
+	attempt.Device = uint32(d.index)
+	d.worker.recorder.Record(func(h *history.History) { h.Attempts = append(h.Attempts, attempt) })
+}
+
+// RecordGenerations implements observe.Sink.
+func (d *simulatedDevice) RecordGenerations(generations *history.Generations) {
+	generations.Device = uint32(d.index)
+	d.worker.recorder.Record(func(h *history.History) { h.Generations = append(h.Generations, generations) })
+}
+
+// RecordView implements observe.Sink.
+func (d *simulatedDevice) RecordView(view history.View) {
+	if view.Kind == korvelv1.Record_COMMIT {
+		d.worker.metrics.countDelivery()
+	}
+	d.worker.recorder.RecordView(uint32(d.index), view)
+}
+
+// RecordEvent implements observe.Sink.
+func (d *simulatedDevice) RecordEvent(event observe.Event) {
+	if event.Kind == device.EventMessage && d.isOnline {
+		d.worker.metrics.addDelivery(d.index, event.ScheduledTime)
+	}
+	d.streamMutex.Lock()
+	defer d.streamMutex.Unlock()
+	switch event.Kind {
+	case device.EventMessage:
+		s := d.getStream(event.Group)
+		s.AddDelivery(event.Sequence, s.isRunEnded)
+		s.isRunEnded = false
+	case device.EventGap:
+		s := d.getStream(event.Group)
+		s.Gaps, s.isRunEnded = append(s.Gaps, &history.Span{First: event.Sequence, Last: event.LastSequence}), true
+	case device.EventJoined, device.EventRemoved:
+		if s := d.streams[event.Group]; s != nil {
+			s.isRunEnded = true
+		}
+	}
+}
+
+// getStream needs streamMutex.
+func (d *simulatedDevice) getStream(group uint64) *stream {
+	if d.streams == nil {
+		d.streams = map[uint64]*stream{}
+	}
+	if d.streams[group] == nil {
+		d.streams[group] = &stream{Stream: &history.Stream{Device: uint32(d.index), Group: group}}
+	}
+	return d.streams[group]
+}
+
+// recordFinalState writes entry, which describes d, and d's streams with their final states.
+func (d *simulatedDevice) recordFinalState(entry *history.Device, states []observe.GroupState) {
+	entry.Index, entry.User, entry.Worker = uint32(d.index), uint32(d.user), uint32(d.worker.WorkerIndex)
+	d.streamMutex.Lock()
+	defer d.streamMutex.Unlock()
+	for _, state := range states {
+		s := d.getStream(state.Group)
+		s.Sequence, s.Epoch, s.Authenticator = state.Sequence, state.Epoch, state.Authenticator
+	}
+	d.worker.recorder.Record(func(h *history.History) {
+		h.Devices = append(h.Devices, entry)
+		for _, s := range d.streams {
+			h.Streams = append(h.Streams, s.Stream)
+		}
+	})
+	d.streams = nil
+}

@@ -1,0 +1,112 @@
+package runner
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"korvel.example/korvel/credential"
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const claimIDBytes = 16
+
+// staleAdd is an invitation of the revoked user, with a KeyPackage claimed before the report, into
+// a group that adder created for it.
+type staleAdd struct {
+	adder      *simulatedDevice
+	group      int
+	keyPackage *device.KeyPackage
+	delay      time.Duration
+}
+
+// prepareStaleAdds claims the KeyPackages. Every fourth add uses the last-resort package.
+func (r *revocation) prepareStaleAdds(ctx context.Context) error {
+	if r.StaleKeyPackageAdds == 0 {
+		return nil
+	}
+	adders, random := r.worker.listOnlineDevices(), r.worker.plan.NewRandom("stale adds", r.User)
+	if len(adders) == 0 {
+		adders = append(adders, r.worker.getLastUserDevice())
+		adders[0].Connect()
+	}
+	// The window ends at about twice the time to the acknowledgement.
+	window := 2*r.SiblingRoundTrip.Duration + 20*time.Millisecond
+	for index := range r.StaleKeyPackageAdds {
+		add := staleAdd{
+			adder: adders[random.IntN(len(adders))], group: firstStaleAddGroup + r.User<<16 + index,
+			keyPackage: r.worker.keyPackages[r.User], delay: time.Duration(random.Float64() * random.Float64() * float64(window)),
+		}
+		err := add.adder.CreateGroupWithID(ctx, r.worker.buildGroupID(add.group))
+		if err == nil && index%4 != 3 {
+			if err = r.stolen.UploadKeyPackages(ctx, 1); err == nil {
+				add.keyPackage, err = add.adder.ClaimKeyPackage(ctx, r.stolen.User())
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("stale add %d of user %d: %w", index, r.User, err)
+		}
+		r.staleAdds = append(r.staleAdds, add)
+	}
+	return nil
+}
+
+// runStaleAdd starts at the report. Adds with an even index race the revocation; the others follow
+// the acknowledgement, unless pending ends first. The checker judges an add that is accepted.
+func (r *revocation) runStaleAdd(ctx, pending context.Context, index int) {
+	add := r.staleAdds[index]
+	if index%2 == 0 {
+		sleepFor(ctx, add.delay)
+	} else {
+		r.waitForAcknowledgement(pending)
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.worker.Workload.Duration.Duration+operationTimeout)
+	defer cancel()
+	add.adder.connectionMutex.RLock()
+	defer add.adder.connectionMutex.RUnlock()
+	_, err := add.adder.Commit(ctx, r.worker.buildGroupID(add.group), device.Change{Add: []*device.KeyPackage{add.keyPackage}})
+	if !errors.Is(err, device.ErrKeyPackageRejected) {
+		r.reportError("stale add", err)
+	}
+}
+
+// getLastUserDevice returns a local device of a user who is not revoked, if the worker has one.
+func (w *worker) getLastUserDevice() *simulatedDevice {
+	return w.getFirstDevice(w.localUsers[len(w.localUsers)-1])
+}
+
+// probeClaim claims a KeyPackage of the revoked user through node, and records its credential.
+func (r *revocation) probeClaim(ctx context.Context, node int) {
+	claimant := r.worker.getLastUserDevice()
+	session := r.worker.nodeClients[node].OpenSession(claimant.User(), claimant.PrivateKey(), transport.Handler{})
+	defer session.Close()
+	claim := &korvelv1.ClaimKeyPackageRequest{User: r.stolen.User(), ClaimId: make([]byte, claimIDBytes)}
+	rand.Read(claim.ClaimId)
+	attempt := &history.Attempt{Operation: history.Attempt_CLAIM, User: uint32(r.User), Start: history.GetTime()}
+	response, err := callOnce(ctx, session, &korvelv1.Request{Body: &korvelv1.Request_ClaimKeyPackage{ClaimKeyPackage: claim}})
+	attempt.Duration = history.GetTime() - attempt.Start
+	if err != nil {
+		attempt.Code = max(korvelv1.GetErrorCode(err), korvelv1.Error_UNAVAILABLE)
+	} else if attempt.RevocationCount, err = parseRevocationCount(response.GetKeyPackage().GetKeyPackage()); r.reportError("parse claimed KeyPackage", err) {
+		return
+	}
+	claimant.RecordAttempt(attempt)
+}
+
+func parseRevocationCount(encodedKeyPackage []byte) (uint64, error) {
+	keyPackage, err := mls.ParseKeyPackage(encodedKeyPackage)
+	if err != nil {
+		return 0, err
+	}
+	parsed, err := credential.Parse(keyPackage.Leaf.Credential.Identity)
+	if err != nil {
+		return 0, err
+	}
+	return parsed.RevocationCount, nil
+}

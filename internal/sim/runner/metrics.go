@@ -1,0 +1,179 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/internal/sim/plan"
+	"korvel.example/korvel/internal/sim/report"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	deliveryShardCount = 32
+	maxReportedErrors  = 50
+)
+
+// metrics collects a worker's history.Summary. It is safe for concurrent use.
+type metrics struct {
+	duration time.Duration
+	// startTime is the history time at which the measured phase starts; zero during set-up.
+	startTime     atomic.Int64
+	deliveryCount atomic.Int64
+	deliveries    [deliveryShardCount]struct {
+		sync.Mutex
+		bySecond []history.Histogram
+	}
+
+	mutex   sync.Mutex
+	summary *history.Summary
+}
+
+func newMetrics(duration time.Duration) *metrics {
+	m := &metrics{duration: duration, summary: &history.Summary{Counters: map[string]float64{}, Failures: map[string]uint64{}, ScheduleLag: &history.Histogram{}}}
+	for range (duration + time.Second - 1) / time.Second {
+		m.summary.Seconds = append(m.summary.Seconds, &history.Second{Acknowledgements: &history.Histogram{}, Deliveries: &history.Histogram{}})
+	}
+	for index := range m.deliveries {
+		m.deliveries[index].bySecond = make([]history.Histogram, len(m.summary.Seconds))
+	}
+	return m
+}
+
+// findSecond returns the second of the measured phase that contains the history time t.
+func (m *metrics) findSecond(t int64) (second int64, isMeasured bool) {
+	offset := t - m.startTime.Load()
+	return offset / 1e6, t != 0 && offset >= 0 && offset < m.duration.Microseconds()
+}
+
+// countDelivery counts a message or commit that a device processed, if that is within the measured phase.
+func (m *metrics) countDelivery() {
+	if _, isMeasured := m.findSecond(history.GetTime()); isMeasured {
+		m.deliveryCount.Add(1)
+	}
+}
+
+func (m *metrics) addDelivery(deviceIndex int, scheduledTime int64) {
+	m.countDelivery()
+	if second, isMeasured := m.findSecond(scheduledTime); isMeasured {
+		shard := &m.deliveries[deviceIndex%deliveryShardCount]
+		shard.Lock()
+		defer shard.Unlock()
+		shard.bySecond[second].Add(time.Duration(history.GetTime()-scheduledTime) * time.Microsecond)
+	}
+}
+
+func (m *metrics) addOperation(operation plan.Operation, lag, latency time.Duration, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.summary.ScheduleLag.Add(lag)
+	switch {
+	case errors.Is(err, device.ErrNotMember), errors.Is(err, device.ErrAlreadyMember):
+		m.summary.Counters[report.CounterSuperseded]++
+	case err != nil:
+		m.summary.Failures[operation.Kind.String()+": "+describeCause(err)]++
+	case operation.Kind != plan.OperationReconnect:
+		m.summary.Seconds[operation.At/time.Second].Acknowledgements.Add(latency)
+		if operation.At+latency > m.duration {
+			return
+		}
+		if operation.Kind == plan.OperationSend {
+			m.summary.Counters[report.CounterMessages]++
+		} else {
+			m.summary.Counters[report.CounterCommits]++
+		}
+	}
+}
+
+// describeCause returns a description of err that names no group or user.
+func describeCause(err error) string {
+	if code := korvelv1.GetErrorCode(err); code != korvelv1.Error_UNSPECIFIED {
+		return code.String()
+	}
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return err.Error()
+}
+
+// addError reports whether message was kept.
+func (m *metrics) addError(message string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.summary.Errors) == maxReportedErrors {
+		return false
+	}
+	m.summary.Errors = append(m.summary.Errors, message)
+	return true
+}
+
+func (m *metrics) getCounter(name string) float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.summary.Counters[name]
+}
+
+// buildSummary is called once, after every device has stopped.
+func (m *metrics) buildSummary() *history.Summary {
+	m.summary.Measured = &history.Interval{Start: m.startTime.Load(), End: m.startTime.Load() + m.duration.Microseconds()}
+	m.summary.Counters[report.CounterDeliveries] = float64(m.deliveryCount.Load())
+	for shard := range m.deliveries {
+		for index, second := range m.summary.Seconds {
+			second.Deliveries.Merge(&m.deliveries[shard].bySecond[index])
+		}
+	}
+	return m.summary
+}
+
+// usage holds cumulative resource use. Values that the operating system does not offer are zero.
+type usage struct {
+	server                                  localcluster.Usage
+	workerSeconds, busySeconds, idleSeconds float64
+}
+
+func (w *worker) readUsage() (u usage) {
+	if filesystem, err := procfs.NewDefaultFS(); err == nil {
+		machine, _ := filesystem.Stat()
+		process, _ := filesystem.Self()
+		processStat, _ := process.Stat()
+		cpu := machine.CPUTotal
+		u = usage{workerSeconds: processStat.CPUTime(), busySeconds: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal, idleSeconds: cpu.Idle + cpu.Iowait}
+	}
+	if w.cluster != nil {
+		for _, node := range w.cluster.Nodes() {
+			nodeUsage, _ := node.GetUsage()
+			u.server.CPUTime += nodeUsage.CPUTime
+			u.server.PeakRSSBytes += nodeUsage.PeakRSSBytes
+			u.server.DiskBytes += nodeUsage.DiskBytes
+		}
+	}
+	return u
+}
+
+// measureUsage records the resource use from start until ctx ends, and prints progress meanwhile.
+func (w *worker) measureUsage(ctx context.Context, start time.Time) {
+	sleepUntil(ctx, start)
+	before, m := w.readUsage(), w.metrics
+	for sleepFor(ctx, progressInterval) {
+		w.printProgress("measure: %v of %v, %.0f messages, %.0f commits, %d deliveries", time.Since(start).Round(time.Second), m.duration,
+			m.getCounter(report.CounterMessages), m.getCounter(report.CounterCommits), m.deliveryCount.Load())
+	}
+	after, seconds := w.readUsage(), time.Since(start).Seconds()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.summary.Counters[report.CounterWorkerCores] = (after.workerSeconds - before.workerSeconds) / seconds
+	m.summary.Counters[report.CounterServerCores] = (after.server.CPUTime - before.server.CPUTime).Seconds() / seconds
+	m.summary.Counters[report.CounterServerRSS] = float64(after.server.PeakRSSBytes)
+	m.summary.Counters[report.CounterServerDisk] = float64(after.server.DiskBytes)
+	if busy := after.busySeconds - before.busySeconds; busy > 0 {
+		m.summary.MachineCpuFraction = busy / (busy + after.idleSeconds - before.idleSeconds)
+	}
+}

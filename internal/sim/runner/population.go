@@ -1,0 +1,227 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/sim/report"
+)
+
+const (
+	devicesPerConnection = 64
+	// spareKeyPackageCount is each user's pool of single-use KeyPackages for the measured phase.
+	spareKeyPackageCount = 4
+	minCacheEntries      = 1 << 16
+)
+
+// buildPopulation creates this worker's users and groups through the public API.
+func (w *worker) buildPopulation(ctx context.Context) error {
+	w.allocateDevices()
+	offlineGroups, onlineGroups := w.partitionGroups()
+	for _, runPhase := range []func(context.Context) error{
+		w.joinBarrier,
+		func(ctx context.Context) error { return runStep(ctx, w, "enrol users", w.localUsers, w.enrolUser) },
+		w.claimKeyPackages,
+		func(ctx context.Context) error {
+			return runStep(ctx, w, "upload KeyPackages", w.localUsers, func(ctx context.Context, user int) error {
+				return w.getFirstDevice(user).UploadKeyPackages(ctx, spareKeyPackageCount)
+			})
+		},
+		func(ctx context.Context) error { return w.buildGroups(ctx, "groups of offline users", offlineGroups) },
+		func(context.Context) error {
+			for _, d := range w.listDevices(func(d *simulatedDevice) bool { return d.Device != nil && !d.isOnline && !w.plan.IsRevoked(d.user) }) {
+				d.Disconnect()
+			}
+			return nil
+		},
+		func(ctx context.Context) error { return w.buildGroups(ctx, "groups", onlineGroups) },
+		func(ctx context.Context) error {
+			return runStep(ctx, w, "prepare revoked users", w.revocations, func(ctx context.Context, r *revocation) error { return r.prepareDevices(ctx) })
+		},
+		func(ctx context.Context) error {
+			return runStep(ctx, w, "start siblings", w.revocations, func(ctx context.Context, r *revocation) error { return r.startCurrentSiblings(ctx) })
+		},
+		func(ctx context.Context) error {
+			return runStep(ctx, w, "sync devices", w.listOnlineDevices(), w.syncNewDevice)
+		},
+	} {
+		if err := runPhase(ctx); err != nil {
+			return err
+		}
+		if err := w.waitForWorkers(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *worker) allocateDevices() {
+	w.devices = make([]*simulatedDevice, w.plan.DeviceCount)
+	counters := w.metrics.summary.Counters
+	for index, user := range w.plan.Users {
+		if !w.isLocal(index) {
+			continue
+		}
+		w.localUsers = append(w.localUsers, index)
+		for offset := range user.DeviceCount {
+			w.devices[user.FirstDevice+offset] = &simulatedDevice{worker: w, index: user.FirstDevice + offset, user: index, isOnline: offset < user.OnlineCount}
+		}
+		if w.plan.IsRevoked(index) {
+			w.revocations = append(w.revocations, w.newRevocation(&w.plan.Revocations[index]))
+		}
+		counters[report.CounterUsers]++
+		counters[report.CounterDevices] += float64(user.DeviceCount)
+		counters[report.CounterOnlineDevices] += float64(user.OnlineCount)
+		counters[report.CounterMemberships] += float64(user.GroupCount)
+	}
+	w.shared = device.NewShared(max(minCacheEntries, int(counters[report.CounterMemberships])/4))
+	for range max(int(counters[report.CounterOnlineDevices])/devicesPerConnection, 2*len(w.endpoint.Addresses)) {
+		w.clients = append(w.clients, w.dialClient(w.endpoint.Addresses...))
+	}
+	if len(w.revocations) > 0 {
+		for _, address := range w.endpoint.Addresses {
+			w.nodeClients = append(w.nodeClients, w.dialClient(address))
+		}
+	}
+}
+
+// enrolUser enrols the first device and links the others. Of the offline devices of an ordinary
+// user, only the first is kept: it acts when a group has no online member.
+func (w *worker) enrolUser(ctx context.Context, user int) error {
+	first := w.getFirstDevice(user)
+	enrolled, err := device.Enrol(ctx, first.buildConfig())
+	if err != nil {
+		return fmt.Errorf("enrol %s: %w", w.formatUserName(user), err)
+	}
+	if first.setDevice(enrolled); w.plan.IsRevoked(user) {
+		return w.revocations[user/w.WorkerCount].linkSiblings(ctx)
+	}
+	for _, d := range w.devices[first.index+1 : first.index+w.plan.Users[user].DeviceCount] {
+		if err := d.linkDevice(ctx, first, d.buildConfig()); err != nil {
+			return err
+		}
+		if !d.isOnline {
+			d.Close()
+			d.Device = nil
+		}
+	}
+	return nil
+}
+
+func (d *simulatedDevice) linkDevice(ctx context.Context, approver *simulatedDevice, config device.Config) error {
+	link, err := device.BeginLink(ctx, config)
+	if err != nil {
+		return fmt.Errorf("begin link of device %d: %w", d.index, err)
+	}
+	var linked *device.Device
+	if _, err = approver.ApproveLink(ctx, link.Code()); err == nil {
+		linked, err = link.Wait(ctx)
+	}
+	if err != nil {
+		link.Close()
+		return fmt.Errorf("link device %d: %w", d.index, err)
+	}
+	d.setDevice(linked)
+	return nil
+}
+
+// claimKeyPackages claims one KeyPackage for each member of a local owner's group. No single-use
+// package exists yet, so it is the last-resort one, which serves all of that user's set-up joins.
+func (w *worker) claimKeyPackages(ctx context.Context) error {
+	w.keyPackages = make([]*device.KeyPackage, len(w.plan.Users))
+	var users []int32
+	isListed := make([]bool, len(w.plan.Users))
+	for index, group := range w.plan.Groups {
+		for _, user := range group.Members {
+			if !isListed[user] && (w.getOwner(index) != nil || w.isLocal(int(user))) {
+				users, isListed[user] = append(users, user), true
+			}
+		}
+	}
+	return runStep(ctx, w, "claim KeyPackages", users, func(ctx context.Context, user int32) (err error) {
+		claimant := w.getFirstDevice(w.localUsers[int(user+1)%len(w.localUsers)])
+		w.keyPackages[user], err = claimant.ClaimKeyPackage(ctx, w.formatUserName(int(user)))
+		return err
+	})
+}
+
+// partitionGroups separates the groups in which an offline user acts during set-up. Those are built
+// first, so that offline users disconnect before the bulk of their groups exists. Large groups come
+// first in both lists.
+func (w *worker) partitionGroups() (offlineGroups, onlineGroups []int) {
+	isOffline := func(user int32) bool { return w.plan.Users[user].OnlineCount == 0 }
+	for index, group := range w.plan.Groups {
+		if isOffline(group.Members[0]) || slices.ContainsFunc(group.Fillers, isOffline) {
+			offlineGroups = append(offlineGroups, index)
+		} else {
+			onlineGroups = append(onlineGroups, index)
+		}
+	}
+	for _, groups := range [][]int{offlineGroups, onlineGroups} {
+		slices.SortStableFunc(groups, func(a, b int) int { return len(w.plan.Groups[b].Members) - len(w.plan.Groups[a].Members) })
+	}
+	return offlineGroups, onlineGroups
+}
+
+func (w *worker) buildGroups(ctx context.Context, description string, groups []int) error {
+	owned := slices.DeleteFunc(slices.Clone(groups), func(group int) bool { return w.getOwner(group) == nil })
+	if err := runStep(ctx, w, "create "+description, owned, w.createGroup); err != nil {
+		return err
+	}
+	if err := w.waitForWorkers(ctx); err != nil {
+		return err
+	}
+	filled := slices.DeleteFunc(groups, func(group int) bool { return len(w.plan.Groups[group].Fillers) == 0 })
+	return runStep(ctx, w, "fill trees of "+description, filled, w.fillTree)
+}
+
+func (w *worker) createGroup(ctx context.Context, group int) error {
+	owner, id := w.getOwner(group), w.buildGroupID(group)
+	var change device.Change
+	for _, user := range w.plan.Groups[group].Members[1:] {
+		change.Add = append(change.Add, w.keyPackages[user])
+	}
+	err := owner.CreateGroupWithID(ctx, id)
+	if err == nil && len(change.Add) > 0 {
+		_, err = owner.Commit(ctx, id, change)
+	}
+	if err != nil {
+		return fmt.Errorf("group %d of %d members: %w", group, len(change.Add)+1, err)
+	}
+	return nil
+}
+
+func (w *worker) fillTree(ctx context.Context, group int) error {
+	for _, user := range w.plan.Groups[group].Fillers {
+		if filler := w.getFirstDevice(int(user)); filler != nil {
+			if err := filler.syncAndUpdate(ctx, group); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d *simulatedDevice) syncAndUpdate(ctx context.Context, group int) error {
+	id := d.worker.buildGroupID(group)
+	err := d.SyncGroup(ctx, id)
+	if err == nil {
+		_, err = d.UpdateLeaf(ctx, id)
+	}
+	if err != nil {
+		return fmt.Errorf("device %d updating its leaf in group %d: %w", d.index, group, err)
+	}
+	return nil
+}
+
+func (w *worker) syncNewDevice(ctx context.Context, d *simulatedDevice) error {
+	if err := d.Sync(ctx); err != nil {
+		return fmt.Errorf("device %d: %w", d.index, err)
+	}
+	if actual, expected := len(d.ListGroups()), w.plan.Users[d.user].GroupCount; actual < expected {
+		return fmt.Errorf("device %d is in %d groups, expected %d", d.index, actual, expected)
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+// Package runner executes one worker's share of a workload against a cluster, through the SDK and
+// the public API, and writes its history.
+package runner
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/endpoint"
+	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/internal/sim/plan"
+	"korvel.example/korvel/internal/sim/workload"
+)
+
+const (
+	// operationTimeout bounds one operation of the measured phase.
+	operationTimeout = time.Minute
+	// stepTimeout bounds one task of set-up or verification.
+	stepTimeout = 10 * time.Minute
+)
+
+// Options describes one worker of a run.
+type Options struct {
+	Workload *workload.Workload
+	// Directory receives the cluster's data, the siblings' stores and the logs.
+	Directory   string
+	HistoryPath string
+	// External names a running cluster, on which no fault is injected. Nil starts a local one.
+	External                 *endpoint.Endpoint
+	WorkerIndex, WorkerCount int
+	// Progress receives one line for each step.
+	Progress io.Writer
+}
+
+// worker holds the state of one run.
+type worker struct {
+	Options
+	plan      *plan.Plan
+	recorder  *history.Recorder
+	metrics   *metrics
+	startedAt time.Time
+	logFile   *os.File
+	logger    *slog.Logger
+
+	cluster   *localcluster.Cluster // nil with an external cluster
+	endpoint  endpoint.Endpoint
+	tlsConfig *tls.Config
+	// clients fail over between nodes; nodeClients[i] stays on node i.
+	clients, nodeClients []*transport.Client
+	shared               *device.Shared
+	barrier              *barrier
+
+	localUsers  []int
+	devices     []*simulatedDevice // by plan index; nil for another worker's
+	devicesByID sync.Map           // device.ID to *simulatedDevice
+	// keyPackages holds the last-resort KeyPackages with which set-up adds users, by user.
+	keyPackages []*device.KeyPackage
+	revocations []*revocation
+}
+
+// Run executes the workload and writes the history to options.HistoryPath. It stops everything that
+// it started. A broken promise is no error here: the checker finds it in the history.
+func Run(ctx context.Context, options Options) (err error) {
+	w := &worker{Options: options, plan: plan.Build(options.Workload), metrics: newMetrics(options.Workload.Duration.Duration), startedAt: time.Now()}
+	if w.logFile, err = os.OpenFile(filepath.Join(w.Directory, "devices.log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600); err != nil {
+		return err
+	}
+	defer w.logFile.Close()
+	w.logger = slog.New(slog.NewTextHandler(w.logFile, nil))
+	if w.recorder, err = history.NewRecorder(w.HistoryPath); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	for _, runPhase := range []func(context.Context) error{w.connectCluster, w.buildPopulation, w.runMeasuredPhase, w.verifyRun} {
+		if err = runPhase(ctx); err != nil {
+			break
+		}
+	}
+	cancel()
+	w.stopProcesses()
+	if err == nil {
+		summary := w.metrics.buildSummary()
+		summary.Workload, summary.Seed = w.Workload.Name, w.Workload.Seed
+		summary.Worker, summary.WorkerCount = uint32(w.WorkerIndex), uint32(w.WorkerCount)
+		w.recorder.Record(func(h *history.History) { h.Summaries = append(h.Summaries, summary) })
+	}
+	return errors.Join(err, w.recorder.Close())
+}
+
+func (w *worker) connectCluster(ctx context.Context) (err error) {
+	if w.External != nil {
+		w.endpoint = *w.External
+	} else {
+		w.cluster, err = localcluster.Start(ctx, localcluster.Options{
+			NodeCount: w.Workload.Cluster.NodeCount, Directory: filepath.Join(w.Directory, "cluster"),
+			EnablePartitions: w.hasFault(workload.FaultPartition),
+		})
+		if err != nil {
+			return fmt.Errorf("start cluster: %w", err)
+		}
+		w.endpoint = endpoint.Endpoint{Addresses: w.cluster.ClientAddresses(), CACertificatePath: w.cluster.CACertificatePath(), IssuerURL: w.cluster.IssuerURL()}
+		w.printProgress("started %d nodes in %s", w.Workload.Cluster.NodeCount, w.Directory)
+	}
+	w.tlsConfig, err = w.endpoint.LoadTLSConfig()
+	return err
+}
+
+func (w *worker) runMeasuredPhase(ctx context.Context) error {
+	if err := w.saveDisks(); err != nil {
+		return err
+	}
+	runtime.GC()
+	lastArrival, err := w.barrier.waitForWorkers(ctx)
+	if err != nil {
+		return err
+	}
+	w.metrics.summary.SetupSeconds = time.Since(w.startedAt).Seconds()
+	start := time.Now().Add(time.Until(lastArrival) + theftLeadTime)
+	w.metrics.startTime.Store(history.ConvertTime(start))
+	measured, cancel := context.WithDeadline(ctx, start.Add(w.Workload.Duration.Duration))
+	defer cancel()
+
+	var tasks sync.WaitGroup
+	healed := make(chan struct{})
+	tasks.Go(func() { w.runTraffic(ctx, start) })
+	tasks.Go(func() { w.measureUsage(measured, start) })
+	tasks.Go(func() {
+		w.runFaults(measured, start)
+		close(healed)
+	})
+	for _, r := range w.revocations {
+		tasks.Go(func() { r.runScenario(ctx, start.Add(r.ReportAt), healed) })
+	}
+	tasks.Wait()
+	return ctx.Err()
+}
+
+func (w *worker) stopProcesses() {
+	for _, r := range w.revocations {
+		r.closeSiblings()
+	}
+	for _, d := range w.devices {
+		if d != nil && d.Device != nil {
+			d.Close()
+		}
+	}
+	w.barrier.close()
+	for _, client := range append(w.clients, w.nodeClients...) {
+		client.Close()
+	}
+	if w.cluster != nil {
+		w.reportError("stop cluster", w.cluster.Close())
+	}
+}
+
+func (w *worker) printProgress(format string, arguments ...any) {
+	fmt.Fprintf(w.Progress, "%7.1fs  %s\n", time.Since(w.startedAt).Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// reportError records that step could not be carried out, which fails the run. It returns err != nil.
+func (w *worker) reportError(step string, err error) bool {
+	if err != nil && w.metrics.addError(step+": "+err.Error()) {
+		w.printProgress("error: %s: %v", step, err)
+	}
+	return err != nil
+}

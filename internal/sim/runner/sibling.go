@@ -1,0 +1,195 @@
+package runner
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/sim/sibling"
+	"korvel.example/korvel/internal/sim/workload"
+)
+
+// restoredGroupStride makes a restored sibling commit in 2% of its groups after its backup.
+const restoredGroupStride = 50
+
+// siblingDevice is a surviving device of a revoked user. Set-up runs it in the worker's process on
+// its SQLite store; afterwards it runs only in a process of its own.
+type siblingDevice struct {
+	*simulatedDevice
+	state      string
+	config     sibling.Config
+	privateKey ed25519.PrivateKey
+	store      *store.SQLite
+	process    atomic.Pointer[sibling.Process]
+}
+
+// getLiveProcess returns nil unless the sibling is running.
+func (s *siblingDevice) getLiveProcess() *sibling.Process {
+	if process := s.process.Load(); process != nil && !process.IsKilled() {
+		return process
+	}
+	return nil
+}
+
+func (r *revocation) linkSiblings(ctx context.Context) error {
+	for _, s := range r.siblings {
+		s.config = sibling.Config{
+			Endpoint: r.worker.endpoint, User: r.stolen.User(), StolenDevice: r.stolen.id,
+			StorePath: filepath.Join(r.worker.Directory, fmt.Sprintf("device%d.db", s.index)), StoreKey: make([]byte, store.KeyBytes),
+			CoreCount: r.SiblingCores, RoundTrip: r.SiblingRoundTrip.Duration, MbitPerSecond: r.SiblingMbitPerSecond,
+		}
+		rand.Read(s.config.StoreKey)
+		config, err := s.openStore()
+		if err == nil {
+			err = s.linkDevice(ctx, r.stolen, config)
+		}
+		if err != nil {
+			return err
+		}
+		s.privateKey = s.PrivateKey()
+	}
+	return nil
+}
+
+func (s *siblingDevice) openStore() (config device.Config, err error) {
+	config = s.buildConfig()
+	s.store, err = store.OpenSQLite(s.config.StorePath, s.config.StoreKey)
+	config.Store = s.store
+	return config, err
+}
+
+func (s *siblingDevice) closeStore() (err error) {
+	if s.Device != nil {
+		err = s.Close()
+	}
+	if s.store != nil {
+		err = errors.Join(err, s.store.Close())
+	}
+	s.Device, s.store = nil, nil
+	return err
+}
+
+// prepareDevices leaves each sibling's store closed, in the state that the workload names.
+func (r *revocation) prepareDevices(ctx context.Context) error {
+	for _, s := range r.siblings {
+		if workload.MissesCommits(s.state) {
+			if err := errors.Join(r.worker.syncNewDevice(ctx, s.simulatedDevice), s.closeStore()); err != nil {
+				return err
+			}
+		}
+		if s.state == workload.SiblingRestored {
+			if err := r.commitAndRestore(ctx, s); err != nil {
+				return err
+			}
+		}
+	}
+	return errors.Join(r.makeMissedCommits(ctx), r.prepareStaleAdds(ctx))
+}
+
+// commitAndRestore backs up the store of s, lets s commit, and puts the backup back.
+func (r *revocation) commitAndRestore(ctx context.Context, s *siblingDevice) error {
+	backup, err := os.ReadFile(s.config.StorePath)
+	if err != nil {
+		return err
+	}
+	config, err := s.openStore()
+	if err == nil {
+		s.Device, err = device.Open(config)
+	}
+	for index := len(r.Groups) - 1; index >= 0 && err == nil; index -= restoredGroupStride {
+		err = s.syncAndUpdate(ctx, r.Groups[index])
+	}
+	return errors.Join(err, s.closeStore(), os.WriteFile(s.config.StorePath, backup, 0o600))
+}
+
+// makeMissedCommits spreads missed_commits evenly over the user's groups.
+func (r *revocation) makeMissedCommits(ctx context.Context) error {
+	counts := map[int]int{}
+	groups := slices.Clone(r.Groups)
+	r.worker.plan.NewRandom("missed commits", r.User).Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
+	for index := range r.MissedCommits {
+		counts[groups[index%len(groups)]]++
+	}
+	name := fmt.Sprintf("make missed commits in groups of user %d", r.User)
+	return runStep(ctx, r.worker, name, groups[:len(counts)], func(ctx context.Context, group int) (err error) {
+		for count := 0; count < counts[group] && err == nil; count++ {
+			err = r.findConnectedMember(group).syncAndUpdate(ctx, group)
+		}
+		return err
+	})
+}
+
+// findConnectedMember returns the group's owner if that is local and online, or else the device
+// that will be stolen.
+func (r *revocation) findConnectedMember(group int) *simulatedDevice {
+	if owner := r.worker.getOwner(group); owner != nil && owner.isOnline {
+		return owner
+	}
+	return r.stolen
+}
+
+// startCurrentSiblings moves the online and cold siblings into their processes. A cold sibling runs
+// until shortly before the report, so that it is not also stale.
+func (r *revocation) startCurrentSiblings(ctx context.Context) error {
+	for _, s := range r.siblings {
+		if workload.MissesCommits(s.state) {
+			continue
+		}
+		err := errors.Join(r.worker.syncNewDevice(ctx, s.simulatedDevice), s.closeStore())
+		if err == nil {
+			err = r.startSibling(ctx, s)
+		}
+		if err == nil {
+			_, err = s.process.Load().SyncState(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.worker.syncNewDevice(ctx, r.stolen)
+}
+
+func (r *revocation) startSibling(ctx context.Context, s *siblingDevice) error {
+	process, err := sibling.Start(ctx, s.config, r.worker.logFile, s, func(status sibling.Status) { r.handleStatus(status.Time, status.Revocation) })
+	s.process.Store(process)
+	return err
+}
+
+func (r *revocation) stopSibling(s *siblingDevice) {
+	if process := s.process.Swap(nil); process != nil {
+		uptime, err := process.Stop()
+		r.reportError(fmt.Sprintf("process of device %d", s.index), err)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.record.SiblingUptimes = append(r.record.SiblingUptimes, uptime)
+	}
+}
+
+func (r *revocation) closeSiblings() {
+	for _, s := range r.siblings {
+		r.stopSibling(s)
+		r.reportError("close store", s.closeStore())
+	}
+}
+
+// killCommittingSibling kills the running sibling with the most commits accepted since the report.
+func (r *revocation) killCommittingSibling() {
+	var victim *sibling.Process
+	maxCommitCount := int64(-1)
+	for _, s := range r.siblings {
+		if process := s.getLiveProcess(); process != nil && s.commitCount.Load() > maxCommitCount {
+			victim, maxCommitCount = process, s.commitCount.Load()
+		}
+	}
+	if victim != nil {
+		r.reportError("kill sibling", victim.Kill())
+	}
+}

@@ -1,0 +1,83 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/internal/sim/observe"
+	"korvel.example/korvel/internal/sim/plan"
+)
+
+const (
+	maxInFlightOperations  = 200_000
+	reconnectRetryInterval = 5 * time.Millisecond
+)
+
+var errInFlightLimit = errors.New("the load generator reached its limit of operations in flight")
+
+// runTraffic starts each local operation at its scheduled time, whether or not earlier ones have
+// finished, and then waits for all of them.
+func (w *worker) runTraffic(ctx context.Context, start time.Time) {
+	var operations errgroup.Group
+	operations.SetLimit(maxInFlightOperations)
+	for operation := range w.plan.GenerateTraffic() {
+		d, scheduled := w.devices[operation.Device], start.Add(operation.At)
+		if d == nil {
+			continue
+		}
+		if !sleepUntil(ctx, scheduled) {
+			break
+		}
+		isStarted := operations.TryGo(func() error {
+			lag := time.Since(scheduled)
+			err := d.runOperation(ctx, operation, scheduled)
+			w.metrics.addOperation(operation, lag, time.Since(scheduled), err)
+			return nil
+		})
+		if !isStarted {
+			w.metrics.addOperation(operation, operationTimeout, 0, errInFlightLimit)
+		}
+	}
+	w.reportError("run traffic", operations.Wait())
+}
+
+func (d *simulatedDevice) runOperation(ctx context.Context, operation plan.Operation, scheduled time.Time) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	if operation.Kind == plan.OperationReconnect {
+		return d.reconnectSession(ctx)
+	}
+	d.connectionMutex.RLock()
+	defer d.connectionMutex.RUnlock()
+	switch group := d.worker.buildGroupID(operation.Group); operation.Kind {
+	case plan.OperationSend:
+		_, err = d.sendMessage(ctx, d.Device, group, observe.BuildPlaintext(operation.MessageBytes, history.ConvertTime(scheduled)))
+	case plan.OperationAdd:
+		_, err = d.AddMembers(ctx, group, d.worker.formatUserName(operation.Target))
+	case plan.OperationRemove:
+		_, err = d.RemoveMembers(ctx, group, d.worker.formatUserName(operation.Target))
+	default:
+		_, err = d.UpdateLeaf(ctx, group)
+	}
+	if err != nil {
+		d.worker.logger.Warn("operation failed", "kind", operation.Kind, "device", d.index, "group", operation.Group, "error", err)
+	}
+	return err
+}
+
+// reconnectSession polls for the lock, because a blocked writer would delay the device's next operations.
+func (d *simulatedDevice) reconnectSession(ctx context.Context) error {
+	for !d.connectionMutex.TryLock() {
+		if !sleepFor(ctx, reconnectRetryInterval) {
+			return ctx.Err()
+		}
+	}
+	defer d.connectionMutex.Unlock()
+	d.Disconnect()
+	d.Connect()
+	return nil
+}

@@ -1,0 +1,262 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/sim/audit"
+	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/internal/sim/observe"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// verifier gathers the evidence that the checker needs once the measured phase is over. Doing this
+// afterwards keeps its cost out of the measurements.
+type verifier struct {
+	*worker
+	mutex    sync.Mutex
+	groups   map[device.GroupID]*auditedGroup
+	sessions map[int]*transport.Session // by user
+}
+
+// auditedGroup is a group whose log this worker reads.
+type auditedGroup struct {
+	id device.GroupID
+	// reader is the user whose session reads the log. With isOwned, this worker also records the log.
+	reader  int
+	isOwned bool
+	// revocations lists the local revoked users who are members.
+	revocations   []*revocation
+	sendProbe     func(context.Context) (sequence uint64, err error)
+	probeSequence uint64
+}
+
+func (w *worker) verifyRun(ctx context.Context) error {
+	v := &verifier{worker: w, groups: map[device.GroupID]*auditedGroup{}, sessions: map[int]*transport.Session{}}
+	v.addOwnedGroups()
+	online := w.listOnlineDevices()
+	for _, runPhase := range []func() error{
+		func() error { return w.waitForWorkers(ctx) },
+		func() error { return runReportingStep(ctx, w, "read revoked accounts", w.revocations, v.readAccount) },
+		func() error {
+			return runReportingStep(ctx, w, "resync devices", online, func(ctx context.Context, d *simulatedDevice) error { return observe.ResyncGroups(ctx, d.Device) })
+		},
+		func() error { return w.waitForWorkers(ctx) },
+		func() error { return v.sendProbes(ctx) },
+		func() error { return w.waitForWorkers(ctx) },
+		func() error { return runReportingStep(ctx, w, "drain devices", online, drainDevice) },
+		func() error { return runReportingStep(ctx, w, "drain siblings", w.revocations, drainSiblings) },
+		func() error { return w.waitForWorkers(ctx) },
+		func() error {
+			return runReportingStep(ctx, w, "audit logs", slices.Collect(maps.Values(v.groups)), v.auditGroup)
+		},
+	} {
+		if err := runPhase(); err != nil {
+			return err
+		}
+	}
+	for _, r := range w.revocations {
+		w.recorder.Record(func(h *history.History) { h.Revocations = append(h.Revocations, r.record) })
+	}
+	return nil
+}
+
+// runReportingStep is runStep, except that a task's error goes into the report and stops no other task.
+func runReportingStep[T any](ctx context.Context, w *worker, name string, items []T, runTask func(context.Context, T) error) error {
+	return runStep(ctx, w, name, items, func(ctx context.Context, item T) error {
+		taskContext, cancel := context.WithTimeout(ctx, 2*operationTimeout)
+		defer cancel()
+		w.reportError(name, runTask(taskContext, item))
+		return nil
+	})
+}
+
+// getSession returns a session of user, on a surviving device if the user is revoked.
+func (v *verifier) getSession(user int) *transport.Session {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.sessions[user] == nil {
+		key := v.getFirstDevice(user).PrivateKey()
+		if v.plan.IsRevoked(user) {
+			key = v.revocations[user/v.WorkerCount].siblings[0].privateKey
+		}
+		v.sessions[user] = v.clients[user%len(v.clients)].OpenSession(v.formatUserName(user), key, transport.Handler{})
+	}
+	return v.sessions[user]
+}
+
+func (v *verifier) addOwnedGroups() {
+	addGroup := func(index int, owner *simulatedDevice, needsProbe bool) {
+		g := &auditedGroup{id: v.buildGroupID(index), reader: owner.user, isOwned: true}
+		if v.groups[g.id] = g; needsProbe {
+			g.sendProbe = func(ctx context.Context) (uint64, error) {
+				owner.Connect()
+				if err := owner.SyncGroup(ctx, g.id); err != nil {
+					return 0, err
+				}
+				return owner.sendMessage(ctx, owner.Device, g.id, observe.BuildPlaintext(probeBytes, 0))
+			}
+		}
+	}
+	for index, group := range v.plan.Groups {
+		if owner := v.getOwner(index); owner != nil {
+			addGroup(index, owner, slices.ContainsFunc(group.Members, func(user int32) bool { return v.plan.IsRevoked(int(user)) }))
+		}
+	}
+	for _, r := range v.revocations {
+		for _, add := range r.staleAdds {
+			addGroup(add.group, add.adder, true)
+		}
+	}
+}
+
+// readAccount records the final status of r, hands the inner log to the stolen state, and notes the
+// user's groups.
+func (v *verifier) readAccount(ctx context.Context, r *revocation) error {
+	a := &administrator{worker: v.worker, nodeIndex: r.User}
+	defer a.close()
+	status, err := r.fetchStatus(ctx, a, true)
+	r.record.FinallyDone = status.GetDone()
+	for _, pending := range status.GetPending() {
+		r.record.PendingGroups = append(r.record.PendingGroups, observe.GetGroupKey(pending.GroupId))
+	}
+	if err != nil || len(r.siblings) == 0 || r.stolenState == nil {
+		return err
+	}
+	account, err := audit.FetchAccount(ctx, v.getSession(r.User))
+	if korvelv1.GetErrorCode(err) == korvelv1.Error_DEVICE_REVOKED {
+		r.record.RevokedSiblingCount++
+	}
+	for _, record := range account.GetRecords() {
+		if record.Kind == korvelv1.AccountRecord_REVOCATION && !slices.Equal(record.Body, r.stolen.id[:]) {
+			r.record.RevokedSiblingCount++
+		}
+	}
+	for _, membership := range account.GetMemberships() {
+		if membership.State == korvelv1.Membership_MEMBER {
+			v.addRevokedMember(device.GroupID(membership.GroupId), r)
+		}
+	}
+	secrets, exportErr := r.stolen.ExportSecrets()
+	if err = errors.Join(err, exportErr); err == nil {
+		err = r.stolenState.AddState(secrets)
+	}
+	if err == nil {
+		r.record.ExposedRevocationCount, err = r.stolenState.ReadAccountLog(account.Records)
+	}
+	return err
+}
+
+func (v *verifier) addRevokedMember(id device.GroupID, r *revocation) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	g := v.groups[id]
+	if g == nil {
+		// Outside the plan, this is a group of the stolen device. It has no other member to send the probe.
+		g = &auditedGroup{id: id, reader: r.User, isOwned: observe.GetGroupKey(id[:]) >= uint64(len(v.plan.Groups))}
+		if s := r.findLiveSibling(); s != nil && g.isOwned {
+			g.sendProbe = func(ctx context.Context) (uint64, error) {
+				return s.sendMessage(ctx, s.process.Load(), id, observe.BuildPlaintext(probeBytes, 0))
+			}
+		}
+		v.groups[id] = g
+	}
+	if !slices.Contains(g.revocations, r) {
+		g.revocations = append(g.revocations, r)
+	}
+}
+
+// sendProbes connects offline owners as needed, and closes every offline device afterwards.
+func (v *verifier) sendProbes(ctx context.Context) error {
+	groups := slices.DeleteFunc(slices.Collect(maps.Values(v.groups)), func(g *auditedGroup) bool { return g.sendProbe == nil })
+	err := runReportingStep(ctx, v.worker, "send probes", groups, func(ctx context.Context, g *auditedGroup) (err error) {
+		if g.probeSequence, err = g.sendProbe(ctx); err != nil {
+			return fmt.Errorf("group %d: %w", observe.GetGroupKey(g.id[:]), err)
+		}
+		return nil
+	})
+	for _, d := range v.listDevices(func(d *simulatedDevice) bool { return d.Device != nil && !d.isOnline }) {
+		d.Disconnect()
+		d.recordFinalState(&history.Device{}, nil)
+	}
+	return err
+}
+
+func drainDevice(ctx context.Context, d *simulatedDevice) error {
+	err := d.Sync(ctx)
+	d.Disconnect()
+	d.recordFinalState(&history.Device{Drained: true}, observe.ListGroupStates(d.Device))
+	if err != nil {
+		return fmt.Errorf("device %d: %w", d.index, err)
+	}
+	return nil
+}
+
+func drainSiblings(ctx context.Context, r *revocation) (err error) {
+	for _, s := range r.siblings {
+		entry, states := &history.Device{Killed: true}, []observe.GroupState(nil)
+		if process := s.getLiveProcess(); process != nil {
+			state, syncErr := process.SyncState(ctx)
+			entry, states, err = &history.Device{Drained: true, StateDigest: state.Digest}, state.Groups, errors.Join(err, syncErr)
+		}
+		r.stopSibling(s)
+		s.recordFinalState(entry, states)
+	}
+	return err
+}
+
+func (v *verifier) auditGroup(ctx context.Context, g *auditedGroup) error {
+	key := observe.GetGroupKey(g.id[:])
+	records, err := audit.FetchGroupLog(ctx, v.getSession(g.reader), g.id[:])
+	if g.isOwned {
+		log := audit.BuildGroupLog(key, records, parseUserName)
+		if log.ProbeSequence = g.probeSequence; err != nil {
+			log.Error = err.Error()
+		}
+		v.recorder.Record(func(h *history.History) { h.Logs = append(h.Logs, log) })
+	}
+	for _, r := range g.revocations {
+		err = errors.Join(err, v.leakLog(ctx, r, g.id, records))
+	}
+	if err != nil {
+		return fmt.Errorf("group %d: %w", key, err)
+	}
+	return nil
+}
+
+// leakLog hands records, and the Welcome of a join outside the plan, to the stolen state of r.
+// The probe is the log's last message, whichever worker sent it.
+func (v *verifier) leakLog(ctx context.Context, r *revocation, id device.GroupID, records []*korvelv1.Record) error {
+	key := observe.GetGroupKey(id[:])
+	var joins []*korvelv1.GetJoinResponse
+	if key >= uint64(len(v.plan.Groups)) {
+		response, err := v.getSession(r.User).Call(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_GetJoin{GetJoin: &korvelv1.GetJoinRequest{}}})
+		if err != nil {
+			return err
+		}
+		joins = append(joins, response.GetJoin())
+	}
+	probes := []uint64{r.controlSequences[key], 0}
+	for _, record := range records {
+		if record.Kind == korvelv1.Record_MESSAGE {
+			probes[1] = record.Sequence
+		}
+	}
+	exposure, err := r.stolenState.ReadGroupLog(id[:], records, joins, probes)
+	if err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.record.Exposures = append(r.record.Exposures, &history.Exposure{
+		Group: key, HasEpoch: exposure.HasEpoch, HighestEpoch: exposure.HighestEpoch,
+		DecryptedSequences: exposure.DecryptedSequences, ControlSequence: r.controlSequences[key],
+	})
+	return nil
+}

@@ -1,0 +1,210 @@
+// Package sibling runs one device of a revoked user as a separate process, with its own SQLite
+// store, core limit and shaped link. The parent drives it over standard input and output, and
+// receives its history entries over a third pipe.
+package sibling
+
+import (
+	"bufio"
+	"context"
+	"encoding/gob"
+	"errors"
+	"io"
+	"log/slog"
+	"net/rpc"
+	"os"
+	"time"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/sim/endpoint"
+	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/internal/sim/link"
+	"korvel.example/korvel/internal/sim/observe"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	environmentVariable = "KORVEL_SIM_SIBLING"
+	entryDescriptor     = 3
+	entryQueueLength    = 1 << 14
+)
+
+// entry is one message on the entry pipe. At most one field is set; none marks the end.
+type entry struct {
+	Attempt     *history.Attempt
+	Generations *history.Generations
+	View        *history.View
+	Event       *observe.Event
+	Status      *Status
+}
+
+// Status is a revocation status and the time at which the sibling heard it.
+type Status struct {
+	Time       int64
+	Revocation *korvelv1.RevocationStatus
+}
+
+// entryQueue implements observe.Sink in the child.
+type entryQueue chan entry
+
+func (q entryQueue) RecordAttempt(a *history.Attempt)         { q <- entry{Attempt: a} }
+func (q entryQueue) RecordGenerations(g *history.Generations) { q <- entry{Generations: g} }
+func (q entryQueue) RecordView(v history.View)                { q <- entry{View: &v} }
+func (q entryQueue) RecordEvent(e observe.Event)              { q <- entry{Event: &e} }
+
+func (q entryQueue) writeEntries(output io.Writer) error {
+	buffer := bufio.NewWriter(output)
+	encoder := gob.NewEncoder(buffer)
+	for e := <-q; e != (entry{}); e = <-q {
+		err := encoder.Encode(e)
+		if err == nil && len(q) == 0 {
+			err = buffer.Flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return buffer.Flush()
+}
+
+type pipePair struct {
+	io.Reader
+	io.WriteCloser
+}
+
+// RunIfRequested serves as a sibling and exits, if Start started this process. Call it first in main.
+// The sibling exits when its standard input closes, and therefore when its parent dies.
+func RunIfRequested() {
+	if os.Getenv(environmentVariable) == "" {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Service{ctx: ctx, entries: make(entryQueue, entryQueueLength)}
+	requests, requestWriter := io.Pipe()
+	go func() {
+		_, err := io.Copy(requestWriter, os.Stdin)
+		cancel()
+		requestWriter.CloseWithError(err)
+	}()
+	written := make(chan error)
+	go func() { written <- s.entries.writeEntries(os.NewFile(entryDescriptor, "entries")) }()
+	go func() {
+		if err := s.serveRequests(pipePair{requests, os.Stdout}); err != nil {
+			written <- err
+		}
+		s.entries <- entry{}
+	}()
+	if err := <-written; err != nil {
+		slog.Error("sibling failed", "error", err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+// Service holds the calls that a Process makes. It is exported for net/rpc.
+type Service struct {
+	ctx     context.Context
+	entries entryQueue
+	config  Config
+	store   *store.SQLite
+	device  *device.Device
+}
+
+func (s *Service) serveRequests(connection io.ReadWriteCloser) error {
+	if err := rpc.Register(s); err != nil {
+		return err
+	}
+	if rpc.ServeConn(connection); s.device == nil {
+		return nil
+	}
+	return errors.Join(s.device.Close(), s.store.Close())
+}
+
+// OpenDevice opens the store, connects, and watches the revocation of config.StolenDevice.
+func (s *Service) OpenDevice(config Config, _ *bool) (err error) {
+	s.config = config
+	tlsConfig, err := config.Endpoint.LoadTLSConfig()
+	if err != nil {
+		return err
+	}
+	client := transport.Dial(transport.Config{
+		Addresses: config.Endpoint.Addresses, TLS: tlsConfig,
+		DialContext: link.New(config.RoundTrip, config.MbitPerSecond).DialContext,
+		Observe:     func(attempt transport.Attempt) { observe.RecordAttempt(s.entries, attempt) },
+	})
+	if s.store, err = store.OpenSQLite(config.StorePath, config.StoreKey); err != nil {
+		return err
+	}
+	deviceConfig := device.Config{
+		Client: client, Store: s.store, SignIn: config.Endpoint.BuildSignIn(config.User), SelfUpdateInterval: -1,
+		Logger: slog.With("user", config.User, "store", config.StorePath),
+	}
+	observe.AttachSink(&deviceConfig, s.entries)
+	if s.device, err = device.Open(deviceConfig); err != nil {
+		return err
+	}
+	go s.watchRevocation()
+	return nil
+}
+
+func (s *Service) recordStatus(status *korvelv1.RevocationStatus) {
+	s.entries <- entry{Status: &Status{history.GetTime(), status}}
+}
+
+func (s *Service) watchRevocation() {
+	if status, err := s.device.WatchRevocation(s.ctx, s.config.StolenDevice, s.recordStatus); err == nil {
+		s.recordStatus(status)
+	} else if s.ctx.Err() == nil {
+		slog.Error("WatchRevocation failed", "user", s.config.User, "error", err)
+	}
+}
+
+// RevokeDevice reports the stolen device.
+func (s *Service) RevokeDevice(bool, *bool) error {
+	status, err := s.device.Revoke(s.ctx, s.config.StolenDevice)
+	if err == nil {
+		s.recordStatus(status)
+	}
+	return err
+}
+
+// SendArguments are the arguments of Service.SendMessage.
+type SendArguments struct {
+	Group     device.GroupID
+	Plaintext []byte
+}
+
+// SendMessage sends one application message.
+func (s *Service) SendMessage(arguments SendArguments, position *device.Position) (err error) {
+	*position, err = s.device.Send(s.ctx, arguments.Group, arguments.Plaintext)
+	return err
+}
+
+// State is a sibling's state after it has caught up.
+type State struct {
+	Digest uint64
+	Groups []observe.GroupState
+}
+
+// SyncState catches up and returns the resulting state.
+func (s *Service) SyncState(_ bool, state *State) error {
+	if err := s.device.Sync(s.ctx); err != nil {
+		return err
+	}
+	digest, err := s.device.ComputeStateDigest()
+	*state = State{history.ComputeDigest(digest), observe.ListGroupStates(s.device)}
+	return err
+}
+
+// Config describes one sibling process.
+type Config struct {
+	Endpoint      endpoint.Endpoint
+	User          string
+	StorePath     string
+	StoreKey      []byte
+	StolenDevice  device.ID
+	CoreCount     int
+	RoundTrip     time.Duration
+	MbitPerSecond float64
+}

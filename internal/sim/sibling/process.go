@@ -1,0 +1,134 @@
+package sibling
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"net/rpc"
+	"os"
+	"os/exec"
+	"sync/atomic"
+	"time"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/internal/sim/observe"
+)
+
+const stopTimeout = 30 * time.Second
+
+// Process is a running sibling. Its methods are safe for concurrent use.
+type Process struct {
+	command  *exec.Cmd
+	client   *rpc.Client
+	isKilled atomic.Bool
+	// exited is closed after the process has ended and all its entries have been passed on.
+	exited  chan struct{}
+	exitErr error
+	uptime  *history.Interval
+}
+
+// Start runs the current executable as a sibling and opens its device. Entries go to sink, statuses
+// to handleStatus, and standard error to logFile.
+func Start(ctx context.Context, config Config, logFile *os.File, sink observe.Sink, handleStatus func(Status)) (*Process, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	entryReader, entryWriter, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	command := exec.Command(executable)
+	command.Env = append(os.Environ(), environmentVariable+"=1", fmt.Sprintf("GOMAXPROCS=%d", config.CoreCount))
+	command.Stderr, command.ExtraFiles = logFile, []*os.File{entryWriter}
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	p := &Process{command: command, exited: make(chan struct{}), uptime: &history.Interval{Start: history.GetTime()}}
+	if err = errors.Join(inputErr, outputErr); err == nil {
+		err = command.Start()
+	}
+	if entryWriter.Close(); err != nil {
+		return nil, errors.Join(err, entryReader.Close())
+	}
+	p.client = rpc.NewClient(pipePair{output, input})
+	go p.readEntries(entryReader, sink, handleStatus)
+	if _, err := callService[bool](ctx, p, "OpenDevice", config); err != nil {
+		return nil, errors.Join(err, p.Kill())
+	}
+	return p, nil
+}
+
+func (p *Process) readEntries(reader *os.File, sink observe.Sink, handleStatus func(Status)) {
+	defer close(p.exited)
+	for decoder := gob.NewDecoder(reader); ; {
+		var e entry
+		switch err := decoder.Decode(&e); {
+		case err != nil:
+			p.exitErr = errors.Join(reader.Close(), p.command.Wait())
+			p.uptime.End = history.GetTime()
+			return
+		case e.Attempt != nil:
+			sink.RecordAttempt(e.Attempt)
+		case e.Generations != nil:
+			sink.RecordGenerations(e.Generations)
+		case e.View != nil:
+			sink.RecordView(*e.View)
+		case e.Event != nil:
+			sink.RecordEvent(*e.Event)
+		case e.Status != nil:
+			handleStatus(*e.Status)
+		}
+	}
+}
+
+func callService[T any](ctx context.Context, p *Process, method string, arguments any) (result T, err error) {
+	reply := new(T)
+	select {
+	case call := <-p.client.Go("Service."+method, arguments, reply, nil).Done:
+		result, err = *reply, call.Error
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		err = fmt.Errorf("sibling process: %s: %w", method, err)
+	}
+	return result, err
+}
+
+// RevokeDevice reports the stolen device, and returns once the revocation is recorded.
+func (p *Process) RevokeDevice(ctx context.Context) error {
+	_, err := callService[bool](ctx, p, "RevokeDevice", true)
+	return err
+}
+
+// Send is device.Device.Send.
+func (p *Process) Send(ctx context.Context, group device.GroupID, plaintext []byte) (device.Position, error) {
+	return callService[device.Position](ctx, p, "SendMessage", SendArguments{group, plaintext})
+}
+
+// SyncState catches up and returns the resulting state.
+func (p *Process) SyncState(ctx context.Context) (State, error) {
+	return callService[State](ctx, p, "SyncState", true)
+}
+
+// Kill sends SIGKILL and does not wait.
+func (p *Process) Kill() error {
+	p.isKilled.Store(true)
+	return p.command.Process.Kill()
+}
+
+// IsKilled reports whether Kill was called.
+func (p *Process) IsKilled() bool { return p.isKilled.Load() }
+
+// Stop closes the device, waits for the process to end, and returns when it ran.
+func (p *Process) Stop() (*history.Interval, error) {
+	p.client.Close()
+	timer := time.AfterFunc(stopTimeout, func() { _ = p.command.Process.Kill() })
+	defer timer.Stop()
+	if <-p.exited; p.IsKilled() {
+		return p.uptime, nil
+	}
+	return p.uptime, p.exitErr
+}
