@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	statuspb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc/status"
@@ -18,11 +19,15 @@ const (
 	firstClassCode = 2
 )
 
+// errNotDelivered means that no service saw the request. A service's own
+// ErrNotLeader proves less, because an earlier step may have been applied.
+var errNotDelivered = fmt.Errorf("%w: request not delivered", shard.ErrNotLeader)
+
 // errorClasses lists the errors that keep their identity between nodes, each
 // before those that it wraps. Its order is part of the peer protocol.
 var errorClasses = []error{
-	shard.ErrOutcomeUnknown, shard.ErrNotLeader, shard.ErrOverloaded, shard.ErrTooLarge, shard.ErrNotApplied,
-	context.Canceled, context.DeadlineExceeded,
+	shard.ErrOutcomeUnknown, context.Canceled, errNotDelivered, shard.ErrNotLeader, shard.ErrOverloaded,
+	shard.ErrTooLarge, shard.ErrNotApplied, context.DeadlineExceeded,
 }
 
 // classifiedError has its own text and matches only class.
@@ -65,7 +70,7 @@ func decodeError(err error) error {
 	case errors.Is(err, peer.ErrQueueFull):
 		return &classifiedError{shard.ErrOverloaded, err.Error()}
 	case errors.Is(err, peer.ErrNotSent):
-		return &classifiedError{shard.ErrNotLeader, err.Error()}
+		return &classifiedError{errNotDelivered, err.Error()}
 	case errors.Is(err, peer.ErrReplyLost):
 		return &classifiedError{shard.ErrOutcomeUnknown, err.Error()}
 	case errors.Is(err, context.Canceled) && !errors.Is(err, shard.ErrOutcomeUnknown):

@@ -109,7 +109,10 @@ func (n *Node) getTopologyPath() string {
 func (n *Node) loadTopology() error {
 	topology := &Topology{}
 	if found, err := durable.ReadJSON(n.config.DataFS, n.getTopologyPath(), topology); !found {
-		return err
+		if err != nil {
+			n.config.Logger.Warn("fetching the topology again, because the stored copy is unreadable", "error", err)
+		}
+		return nil
 	}
 	return n.adoptTopology(topology)
 }

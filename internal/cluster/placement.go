@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -80,11 +81,23 @@ func (s *placementService) RunLeader(ctx context.Context) {
 		return
 	}
 	s.leader.Store(leader)
-	for shard.SleepContext(ctx, s.node.config.getReportInterval()/2) {
-		_ = leader.updateTopology(func(next *Topology, observed observations) error { // retried in the next iteration
-			planMoves(next, observed)
+	leader.runPlanner()
+}
+
+// runPlanner plans whenever the topology or the observations have changed.
+func (l *placementLeader) runPlanner() {
+	var plannedVersion uint64
+	var plannedFor observations
+	for shard.SleepContext(l.ctx, l.config.getReportInterval()/2) {
+		if err := l.updateTopology(func(next *Topology, observed observations) error {
+			if next.Version != plannedVersion || !reflect.DeepEqual(observed, plannedFor) {
+				planMoves(next, observed)
+			}
+			plannedVersion, plannedFor = next.Version, observed
 			return nil
-		})
+		}); err != nil {
+			plannedVersion = 0
+		}
 	}
 }
 

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	minSearchDelay = time.Millisecond
-	maxSearchDelay = 50 * time.Millisecond
+	maxPendingCalls = 1 << 16
+	minSearchDelay  = time.Millisecond
+	maxSearchDelay  = 50 * time.Millisecond
 )
 
 var errCallTimeout = fmt.Errorf("no reply from a leader within %v", callTimeoutTicks*callMonitorInterval)
@@ -49,7 +50,11 @@ type route struct {
 
 func (r *route) startCall(c *call) {
 	r.mutex.Lock()
-	if err := cmp.Or(c.ctx.Err(), r.node.ctx.Err()); err != nil {
+	err := cmp.Or(c.ctx.Err(), r.node.ctx.Err())
+	if len(r.calls) >= maxPendingCalls {
+		err = shard.ErrOverloaded
+	}
+	if err != nil {
 		r.mutex.Unlock()
 		r.failCall(c, err)
 		return
@@ -81,7 +86,7 @@ func (r *route) finishAttempt(c *call, attempt int, reply []byte, err error) {
 		if r.leader == c.destination {
 			r.leader = 0
 		}
-		c.destination, c.mayBeApplied = 0, c.mayBeApplied || errors.Is(err, shard.ErrOutcomeUnknown)
+		c.destination, c.mayBeApplied = 0, c.mayBeApplied || !errors.Is(err, errNotDelivered)
 		r.startSearchLocked()
 		r.mutex.Unlock()
 		return

@@ -52,7 +52,9 @@ func (r *router) CallAsync(ctx context.Context, id shard.ID, method shard.Method
 }
 
 func (r *router) handleShardRequest(from shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
-	r.node.host.HandleRequest(shard.ID(message.Tag>>32), r.buildRequest(from, shard.Method(message.Tag), message.Payload, reply))
+	if !r.node.host.HandleRequest(shard.ID(message.Tag>>32), r.buildRequest(from, shard.Method(message.Tag), message.Payload, reply)) {
+		reply(nil, encodeError(errNotDelivered))
+	}
 }
 
 func (r *router) buildRequest(from shard.NodeID, method shard.Method, payload []byte, reply peer.ReplyFunc) shard.Request {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -16,7 +18,11 @@ const (
 	// reply cannot be refused, so at twice this size the connection fails.
 	maxQueuedBytes  = 64 << 20
 	maxPendingCalls = 1 << 18
-	readBufferBytes = 4 << 10
+	// A system call costs as much as tens of small frames, so a busy connection
+	// waits to coalesce. See journal/replication-batching.md.
+	maxWritesPerSecond = 1000
+	maxWriteBurst      = 64
+	readBufferBytes    = 4 << 10
 	// maxRetainedBytes is the largest write buffer that is kept for reuse.
 	maxRetainedBytes = 2 << 20
 
@@ -132,12 +138,14 @@ func (c *connection) sendReply(callID uint64, payload []byte, err error) {
 
 func (c *connection) writeFrames(socket *secureSocket) error {
 	var buffer []byte
+	limiter := rate.NewLimiter(maxWritesPerSecond, maxWriteBurst)
 	for {
 		select {
 		case <-c.wakeWriter:
 		case <-c.failed:
 			return net.ErrClosed
 		}
+		time.Sleep(limiter.Reserve().Delay())
 		c.mutex.Lock()
 		buffer, c.queue = c.queue, buffer[:0]
 		c.lastWrittenCallID = c.lastCallID

@@ -106,11 +106,11 @@ func (r *replica) applyEntries(batch *applyBatch) {
 		r.failProposals(batch.proposals, errLeadershipLost)
 		return
 	}
-	r.host.events.push(func() { r.finishApply(batch) })
 	r.host.counters.appliedCommands.Add(uint64(len(a.results)))
 	if len(a.observed) > 0 {
 		r.service.ObserveApplied(a.observed)
 	}
+	r.host.events.push(func() { r.finishApply(batch) })
 	r.releaseProposals(batch.proposals)
 	for index, result := range a.results[len(a.results)-len(batch.proposals):] {
 		batch.proposals[index].callback(result, nil)

@@ -22,6 +22,8 @@ type eventLoop struct {
 	proposing       []*replica // have queued proposals
 	outbox          map[outboxKey][]byte
 	stagedSnapshots map[uint64]*stagedSnapshot // by transfer ID
+	isBatching      bool                       // proposals wait for batchTimer
+	batchTimer      *time.Timer
 	// appliersDone holds, for each shard, a channel that closes when its newest
 	// applier exits. The applier of a replacement replica waits for it.
 	appliersDone map[ID]chan struct{}
@@ -36,6 +38,7 @@ func (l *eventLoop) initialize(logEnd uint64) {
 	l.outbox, l.appliersDone = map[outboxKey][]byte{}, map[ID]chan struct{}{}
 	l.nextWrite, l.idleWrite, l.writes = &logWrite{}, &logWrite{}, make(chan *logWrite, 1)
 	l.nextWrite.batch.Reset(logEnd)
+	l.batchTimer = time.NewTimer(0)
 	l.stagedSnapshots = map[uint64]*stagedSnapshot{}
 }
 
@@ -54,6 +57,8 @@ func (h *Host) runEventLoop() {
 		case <-h.ctx.Done():
 			return
 		case <-h.events.ready:
+		case <-h.loop.batchTimer.C:
+			h.loop.isBatching = false
 		case <-ticker.C:
 			isTick = true
 		}
@@ -71,11 +76,8 @@ func (h *Host) runEventLoop() {
 func (h *Host) advanceReplicas() {
 	l := &h.loop
 	for {
-		if l.idleWrite != nil {
-			for _, r := range l.proposing {
-				r.appendQueuedProposals()
-			}
-			l.proposing = l.proposing[:0]
+		if l.idleWrite != nil && !l.isBatching && len(l.proposing) > 0 {
+			h.appendProposals()
 		}
 		for _, r := range l.dirty {
 			r.processReady()
@@ -87,6 +89,22 @@ func (h *Host) advanceReplicas() {
 		}
 	}
 	h.flushOutbox()
+}
+
+// appendProposals starts a replication round. A round costs CPU for each shard
+// in it, almost whatever the number of commands, so the next round is delayed in
+// proportion. A single shard is never delayed. See journal/replication-batching.md.
+func (h *Host) appendProposals() {
+	const delayPerShard = 500 * time.Microsecond
+	l := &h.loop
+	for _, r := range l.proposing {
+		r.appendQueuedProposals()
+	}
+	if delay := min(time.Duration(len(l.proposing)-1)*delayPerShard, h.config.MaxBatchDelay); delay > 0 {
+		l.isBatching = true
+		l.batchTimer.Reset(delay)
+	}
+	l.proposing = l.proposing[:0]
 }
 
 func (h *Host) startLogWrite() {

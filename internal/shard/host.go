@@ -23,6 +23,9 @@ type Tuning struct {
 	// TickInterval is the heartbeat interval (100 ms). An election starts after
 	// 6 to 11 ticks without a heartbeat.
 	TickInterval time.Duration
+	// MaxBatchDelay (4 ms) bounds the wait for more commands between replication
+	// rounds on a busy node. A negative value disables the wait.
+	MaxBatchDelay time.Duration
 	// LogRetentionBytes is the size of write-ahead log (512 MiB) from which a
 	// lagging replica can catch up without a snapshot.
 	LogRetentionBytes int
@@ -40,6 +43,7 @@ type Tuning struct {
 // ApplyDefaults replaces each zero setting with its default.
 func (t *Tuning) ApplyDefaults() {
 	t.TickInterval = cmp.Or(t.TickInterval, 100*time.Millisecond)
+	t.MaxBatchDelay = cmp.Or(t.MaxBatchDelay, 4*time.Millisecond)
 	t.LogRetentionBytes = cmp.Or(t.LogRetentionBytes, 512<<20)
 	t.MemTableBytes = cmp.Or(t.MemTableBytes, 32<<20)
 	t.BlockCacheBytes = cmp.Or(t.BlockCacheBytes, 256<<20)
@@ -202,16 +206,16 @@ func (h *Host) setReplica(id ID, r *replica) {
 	h.replicas.Store(&replicas)
 }
 
-// HandleRequest passes request to the shard's service if this node is its
-// leader, and sets request.Context.
-func (h *Host) HandleRequest(id ID, request Request) {
+// HandleRequest sets request.Context and passes request to the shard's service.
+// If this node is not the leader, it returns false without a reply.
+func (h *Host) HandleRequest(id ID, request Request) bool {
 	if r := h.getReplicas()[id]; r != nil {
 		if request.Context = r.LeaderContext(); request.Context != nil {
 			r.service.HandleRequest(request)
-			return
+			return true
 		}
 	}
-	request.Reply(nil, ErrNotLeader)
+	return false
 }
 
 // Failed delivers the storage error that stopped the host. The process should

@@ -25,8 +25,8 @@ const (
 	entryPrefixBytes  = recordPrefixBytes + 25
 )
 
-// replicaRecord is a replica's durable state other than its entries. The zero
-// value is the tombstone of a destroyed replica.
+// replicaRecord is a replica's durable state other than its entries. An ID of 0
+// is the tombstone of a destroyed replica.
 type replicaRecord struct {
 	ID    ReplicaID `json:"id"`
 	Term  uint64    `json:"term"`
@@ -34,6 +34,9 @@ type replicaRecord struct {
 	Trust Trust     `json:"trust"`
 	// VoteFloor is the least log tail that this replica may vote for (I8).
 	VoteFloor EntryID `json:"vote_floor"`
+	// CompactedIndex is durable in Pebble. It exposes a state that is older than
+	// the log even if truncation has left the shard no entry.
+	CompactedIndex uint64 `json:"compacted_index"`
 }
 
 func appendJSONRecord(batch *wal.Batch, recordType byte, id ID, value any) {

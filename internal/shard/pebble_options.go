@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -16,6 +17,7 @@ func buildPebbleOptions(config HostConfig, fail func(error)) *pebble.Options {
 		CacheSize:                   int64(config.BlockCacheBytes),
 		MemTableSize:                uint64(config.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               512 << 20,
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },
@@ -29,6 +31,10 @@ func buildPebbleOptions(config HostConfig, fail func(error)) *pebble.Options {
 	options.TargetFileSizes[0] = 16 << 20
 	// A flushable ingestion relies on Pebble's log for durability.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Compactions move references instead of message bodies.
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, RewriteMinimumAge: 10 * time.Minute, TargetGarbageRatio: 0.25}
+	}
 	// Most values are ciphertext, keys and signatures.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.EnsureDefaults()

@@ -140,38 +140,3 @@ func (r *pebbleReader) iterateRange(start, end []byte, seek, advance func(*pebbl
 	}
 	r.recordError(iterator.Close())
 }
-
-// batchStore implements Store on an indexed batch.
-type batchStore struct {
-	pebbleReader
-	batch *pebble.Batch
-}
-
-func newBatchStore(db *pebble.DB, id ID) *batchStore {
-	batch := db.NewIndexedBatch()
-	return &batchStore{pebbleReader{source: batch, id: id}, batch}
-}
-
-func (s *batchStore) Set(key, value []byte) {
-	s.recordError(s.batch.Set(s.encodeKey(sectionData, key), value, nil))
-}
-
-func (s *batchStore) Delete(key []byte) {
-	s.recordError(s.batch.Delete(s.encodeKey(sectionData, key), nil))
-}
-
-func (s *batchStore) DeleteRange(start, end []byte) {
-	if lower, upper := buildDataBounds(s.id, start, end); bytes.Compare(lower, upper) < 0 {
-		s.recordError(s.batch.DeleteRange(lower, upper, nil))
-	}
-}
-
-// commitWrites makes the writes and state visible atomically, and empties the batch.
-func (s *batchStore) commitWrites(state appliedState, includeIdentity bool) error {
-	s.recordError(state.writeTo(s.id, includeIdentity, func(key, value []byte) error { return s.batch.Set(key, value, nil) }))
-	if s.err == nil {
-		s.recordError(s.batch.Commit(pebble.NoSync))
-	}
-	s.batch.Reset()
-	return s.err
-}

@@ -129,6 +129,7 @@ func (r *replica) destroy() {
 }
 
 func (r *replica) saveRecord() {
+	r.record.CompactedIndex = r.log.base.Index
 	appendJSONRecord(&r.host.loop.nextWrite.batch, recordReplica, r.id, r.record)
 }
 

@@ -197,7 +197,7 @@ func (s *storage) recoverReplicas(replay logReplay, diskTrust Trust) (map[ID]rec
 // alignWith makes the log continue from state, and reports whether that emptied it.
 func (s *loggedState) alignWith(state appliedState) (wasReset bool) {
 	applied := state.Applied
-	if s.record.ID != state.ReplicaID || s.log.base.Index > applied.Index {
+	if s.record.ID != state.ReplicaID || max(s.log.base.Index, s.record.CompactedIndex) > applied.Index {
 		// The log was lost, belongs to another replica, or is newer than the state.
 		*s = loggedState{record: replicaRecord{ID: state.ReplicaID, Trust: TrustStale}}
 	}

@@ -116,12 +116,12 @@ func summarizePoll(statuses []ReplicaStatus) peerPoll {
 			continue
 		}
 		poll.maxTerm = max(poll.maxTerm, statuses[index].Term)
-		poll.bestTail = selectLaterEntry(poll.bestTail, statuses[index].Tail)
+		poll.bestTail = selectLatestEntry(poll.bestTail, statuses[index].Tail, statuses[index].VoteFloor)
 	}
 	return poll
 }
 
-func selectLaterEntry(a, b EntryID) EntryID { return slices.MaxFunc([]EntryID{a, b}, EntryID.Compare) }
+func selectLatestEntry(ids ...EntryID) EntryID { return slices.MaxFunc(ids, EntryID.Compare) }
 
 func (r *replica) finishPoll(poll peerPoll) {
 	r.isPolling = false
@@ -137,7 +137,7 @@ func (r *replica) finishPoll(poll peerPoll) {
 		// It also deposes the leader, whose record of this replica's
 		// acknowledgements may be ahead of the disk.
 		r.record.Term, r.record.Vote = max(poll.maxTerm, r.record.Term)+1, raft.None
-		r.record.VoteFloor = selectLaterEntry(r.record.VoteFloor, poll.bestTail)
+		r.record.VoteFloor = selectLatestEntry(r.record.VoteFloor, poll.bestTail)
 		r.record.Trust, r.createdTick = TrustVerified, r.host.loop.tickCount
 		r.saveRecord()
 		r.startRaft()
