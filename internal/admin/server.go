@@ -79,12 +79,6 @@ func convertServiceError(err error) error {
 	return status.Error(code, converted.Message)
 }
 
-// GetSignInConfig implements korvelv1.AdminServer.
-func (s *Server) GetSignInConfig(context.Context, *korvelv1.GetSignInConfigRequest) (*korvelv1.SignInConfig, error) {
-	config := s.config.SignIn.Config()
-	return &korvelv1.SignInConfig{IssuerUrl: config.IssuerURL, ClientId: config.ClientID}, nil
-}
-
 // GetClusterHealth implements korvelv1.AdminServer.
 func (s *Server) GetClusterHealth(ctx context.Context, _ *korvelv1.GetClusterHealthRequest) (*korvelv1.ClusterHealth, error) {
 	if _, err := s.AuthenticateCall(ctx); err != nil {

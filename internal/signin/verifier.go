@@ -83,9 +83,6 @@ func NewVerifier(config Config) (*Verifier, error) {
 	return &Verifier{config: config}, nil
 }
 
-// Config returns the configuration, with its defaults filled in.
-func (v *Verifier) Config() Config { return v.config }
-
 func checkIssuerURL(issuerURL string) error {
 	parsed, err := url.Parse(issuerURL)
 	if err != nil {

@@ -88,95 +88,7 @@ func (x AuditEntry_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditEntry_Action.Descriptor instead.
 func (AuditEntry_Action) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{9, 0}
-}
-
-type GetSignInConfigRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetSignInConfigRequest) Reset() {
-	*x = GetSignInConfigRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetSignInConfigRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetSignInConfigRequest) ProtoMessage() {}
-
-func (x *GetSignInConfigRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetSignInConfigRequest.ProtoReflect.Descriptor instead.
-func (*GetSignInConfigRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{0}
-}
-
-type SignInConfig struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IssuerUrl     string                 `protobuf:"bytes,1,opt,name=issuer_url,json=issuerUrl,proto3" json:"issuer_url,omitempty"`
-	ClientId      string                 `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SignInConfig) Reset() {
-	*x = SignInConfig{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SignInConfig) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SignInConfig) ProtoMessage() {}
-
-func (x *SignInConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SignInConfig.ProtoReflect.Descriptor instead.
-func (*SignInConfig) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *SignInConfig) GetIssuerUrl() string {
-	if x != nil {
-		return x.IssuerUrl
-	}
-	return ""
-}
-
-func (x *SignInConfig) GetClientId() string {
-	if x != nil {
-		return x.ClientId
-	}
-	return ""
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type FindUsersRequest struct {
@@ -192,7 +104,7 @@ type FindUsersRequest struct {
 
 func (x *FindUsersRequest) Reset() {
 	*x = FindUsersRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +116,7 @@ func (x *FindUsersRequest) String() string {
 func (*FindUsersRequest) ProtoMessage() {}
 
 func (x *FindUsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +129,7 @@ func (x *FindUsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUsersRequest.ProtoReflect.Descriptor instead.
 func (*FindUsersRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *FindUsersRequest) GetPrefix() string {
@@ -251,7 +163,7 @@ type FindUsersResponse struct {
 
 func (x *FindUsersResponse) Reset() {
 	*x = FindUsersResponse{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +175,7 @@ func (x *FindUsersResponse) String() string {
 func (*FindUsersResponse) ProtoMessage() {}
 
 func (x *FindUsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +188,7 @@ func (x *FindUsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUsersResponse.ProtoReflect.Descriptor instead.
 func (*FindUsersResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *FindUsersResponse) GetUsers() []string {
@@ -295,7 +207,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +219,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +232,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetAccountRequest) GetUser() string {
@@ -343,7 +255,7 @@ type AccountSummary struct {
 
 func (x *AccountSummary) Reset() {
 	*x = AccountSummary{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +267,7 @@ func (x *AccountSummary) String() string {
 func (*AccountSummary) ProtoMessage() {}
 
 func (x *AccountSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +280,7 @@ func (x *AccountSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountSummary.ProtoReflect.Descriptor instead.
 func (*AccountSummary) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AccountSummary) GetUser() string {
@@ -416,7 +328,7 @@ type RevokeDeviceRequest struct {
 
 func (x *RevokeDeviceRequest) Reset() {
 	*x = RevokeDeviceRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +340,7 @@ func (x *RevokeDeviceRequest) String() string {
 func (*RevokeDeviceRequest) ProtoMessage() {}
 
 func (x *RevokeDeviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +353,7 @@ func (x *RevokeDeviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeDeviceRequest.ProtoReflect.Descriptor instead.
 func (*RevokeDeviceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RevokeDeviceRequest) GetUser() string {
@@ -469,7 +381,7 @@ type GetDeviceRevocationRequest struct {
 
 func (x *GetDeviceRevocationRequest) Reset() {
 	*x = GetDeviceRevocationRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +393,7 @@ func (x *GetDeviceRevocationRequest) String() string {
 func (*GetDeviceRevocationRequest) ProtoMessage() {}
 
 func (x *GetDeviceRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +406,7 @@ func (x *GetDeviceRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDeviceRevocationRequest.ProtoReflect.Descriptor instead.
 func (*GetDeviceRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetDeviceRevocationRequest) GetUser() string {
@@ -527,7 +439,7 @@ type DeactivateAccountRequest struct {
 
 func (x *DeactivateAccountRequest) Reset() {
 	*x = DeactivateAccountRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +451,7 @@ func (x *DeactivateAccountRequest) String() string {
 func (*DeactivateAccountRequest) ProtoMessage() {}
 
 func (x *DeactivateAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +464,7 @@ func (x *DeactivateAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeactivateAccountRequest.ProtoReflect.Descriptor instead.
 func (*DeactivateAccountRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeactivateAccountRequest) GetUser() string {
@@ -580,7 +492,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +504,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +517,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuditEntry) GetUnixMs() int64 {
@@ -671,7 +583,7 @@ type ReadAuditLogRequest struct {
 
 func (x *ReadAuditLogRequest) Reset() {
 	*x = ReadAuditLogRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +595,7 @@ func (x *ReadAuditLogRequest) String() string {
 func (*ReadAuditLogRequest) ProtoMessage() {}
 
 func (x *ReadAuditLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +608,7 @@ func (x *ReadAuditLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAuditLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadAuditLogRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadAuditLogRequest) GetUser() string {
@@ -730,7 +642,7 @@ type ReadAuditLogResponse struct {
 
 func (x *ReadAuditLogResponse) Reset() {
 	*x = ReadAuditLogResponse{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +654,7 @@ func (x *ReadAuditLogResponse) String() string {
 func (*ReadAuditLogResponse) ProtoMessage() {}
 
 func (x *ReadAuditLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +667,7 @@ func (x *ReadAuditLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAuditLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadAuditLogResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadAuditLogResponse) GetEntries() []*AuditEntry {
@@ -773,7 +685,7 @@ type GetClusterHealthRequest struct {
 
 func (x *GetClusterHealthRequest) Reset() {
 	*x = GetClusterHealthRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +697,7 @@ func (x *GetClusterHealthRequest) String() string {
 func (*GetClusterHealthRequest) ProtoMessage() {}
 
 func (x *GetClusterHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +710,7 @@ func (x *GetClusterHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterHealthRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 type ClusterHealth struct {
@@ -812,7 +724,7 @@ type ClusterHealth struct {
 
 func (x *ClusterHealth) Reset() {
 	*x = ClusterHealth{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +736,7 @@ func (x *ClusterHealth) String() string {
 func (*ClusterHealth) ProtoMessage() {}
 
 func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +749,7 @@ func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth.ProtoReflect.Descriptor instead.
 func (*ClusterHealth) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClusterHealth) GetHealthy() bool {
@@ -877,7 +789,7 @@ type ClusterHealth_Node struct {
 
 func (x *ClusterHealth_Node) Reset() {
 	*x = ClusterHealth_Node{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +801,7 @@ func (x *ClusterHealth_Node) String() string {
 func (*ClusterHealth_Node) ProtoMessage() {}
 
 func (x *ClusterHealth_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +814,7 @@ func (x *ClusterHealth_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth_Node.ProtoReflect.Descriptor instead.
 func (*ClusterHealth_Node) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{13, 0}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *ClusterHealth_Node) GetId() uint32 {
@@ -974,7 +886,7 @@ type ClusterHealth_Shard struct {
 
 func (x *ClusterHealth_Shard) Reset() {
 	*x = ClusterHealth_Shard{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +898,7 @@ func (x *ClusterHealth_Shard) String() string {
 func (*ClusterHealth_Shard) ProtoMessage() {}
 
 func (x *ClusterHealth_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +911,7 @@ func (x *ClusterHealth_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth_Shard.ProtoReflect.Descriptor instead.
 func (*ClusterHealth_Shard) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{13, 1}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *ClusterHealth_Shard) GetId() string {
@@ -1034,12 +946,7 @@ var File_proto_korvel_v1_admin_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/admin.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\"\x18\n" +
-	"\x16GetSignInConfigRequest\"J\n" +
-	"\fSignInConfig\x12\x1d\n" +
-	"\n" +
-	"issuer_url\x18\x01 \x01(\tR\tissuerUrl\x12\x1b\n" +
-	"\tclient_id\x18\x02 \x01(\tR\bclientId\"c\n" +
+	"\x1bproto/korvel/v1/admin.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\"c\n" +
 	"\x10FindUsersRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12!\n" +
 	"\fpending_only\x18\x02 \x01(\bR\vpendingOnly\x12\x14\n" +
@@ -1113,9 +1020,8 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x1f\n" +
 	"\vwait_reason\x18\x04 \x01(\tR\n" +
-	"waitReason2\xff\x04\n" +
-	"\x05Admin\x12M\n" +
-	"\x0fGetSignInConfig\x12!.korvel.v1.GetSignInConfigRequest\x1a\x17.korvel.v1.SignInConfig\x12F\n" +
+	"waitReason2\xb0\x04\n" +
+	"\x05Admin\x12F\n" +
 	"\tFindUsers\x12\x1b.korvel.v1.FindUsersRequest\x1a\x1c.korvel.v1.FindUsersResponse\x12E\n" +
 	"\n" +
 	"GetAccount\x12\x1c.korvel.v1.GetAccountRequest\x1a\x19.korvel.v1.AccountSummary\x12K\n" +
@@ -1138,53 +1044,49 @@ func file_proto_korvel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_korvel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_proto_korvel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_proto_korvel_v1_admin_proto_goTypes = []any{
 	(AuditEntry_Action)(0),             // 0: korvel.v1.AuditEntry.Action
-	(*GetSignInConfigRequest)(nil),     // 1: korvel.v1.GetSignInConfigRequest
-	(*SignInConfig)(nil),               // 2: korvel.v1.SignInConfig
-	(*FindUsersRequest)(nil),           // 3: korvel.v1.FindUsersRequest
-	(*FindUsersResponse)(nil),          // 4: korvel.v1.FindUsersResponse
-	(*GetAccountRequest)(nil),          // 5: korvel.v1.GetAccountRequest
-	(*AccountSummary)(nil),             // 6: korvel.v1.AccountSummary
-	(*RevokeDeviceRequest)(nil),        // 7: korvel.v1.RevokeDeviceRequest
-	(*GetDeviceRevocationRequest)(nil), // 8: korvel.v1.GetDeviceRevocationRequest
-	(*DeactivateAccountRequest)(nil),   // 9: korvel.v1.DeactivateAccountRequest
-	(*AuditEntry)(nil),                 // 10: korvel.v1.AuditEntry
-	(*ReadAuditLogRequest)(nil),        // 11: korvel.v1.ReadAuditLogRequest
-	(*ReadAuditLogResponse)(nil),       // 12: korvel.v1.ReadAuditLogResponse
-	(*GetClusterHealthRequest)(nil),    // 13: korvel.v1.GetClusterHealthRequest
-	(*ClusterHealth)(nil),              // 14: korvel.v1.ClusterHealth
-	(*ClusterHealth_Node)(nil),         // 15: korvel.v1.ClusterHealth.Node
-	(*ClusterHealth_Shard)(nil),        // 16: korvel.v1.ClusterHealth.Shard
-	(*Device)(nil),                     // 17: korvel.v1.Device
-	(*RevocationStatus)(nil),           // 18: korvel.v1.RevocationStatus
+	(*FindUsersRequest)(nil),           // 1: korvel.v1.FindUsersRequest
+	(*FindUsersResponse)(nil),          // 2: korvel.v1.FindUsersResponse
+	(*GetAccountRequest)(nil),          // 3: korvel.v1.GetAccountRequest
+	(*AccountSummary)(nil),             // 4: korvel.v1.AccountSummary
+	(*RevokeDeviceRequest)(nil),        // 5: korvel.v1.RevokeDeviceRequest
+	(*GetDeviceRevocationRequest)(nil), // 6: korvel.v1.GetDeviceRevocationRequest
+	(*DeactivateAccountRequest)(nil),   // 7: korvel.v1.DeactivateAccountRequest
+	(*AuditEntry)(nil),                 // 8: korvel.v1.AuditEntry
+	(*ReadAuditLogRequest)(nil),        // 9: korvel.v1.ReadAuditLogRequest
+	(*ReadAuditLogResponse)(nil),       // 10: korvel.v1.ReadAuditLogResponse
+	(*GetClusterHealthRequest)(nil),    // 11: korvel.v1.GetClusterHealthRequest
+	(*ClusterHealth)(nil),              // 12: korvel.v1.ClusterHealth
+	(*ClusterHealth_Node)(nil),         // 13: korvel.v1.ClusterHealth.Node
+	(*ClusterHealth_Shard)(nil),        // 14: korvel.v1.ClusterHealth.Shard
+	(*Device)(nil),                     // 15: korvel.v1.Device
+	(*RevocationStatus)(nil),           // 16: korvel.v1.RevocationStatus
 }
 var file_proto_korvel_v1_admin_proto_depIdxs = []int32{
-	17, // 0: korvel.v1.AccountSummary.devices:type_name -> korvel.v1.Device
-	18, // 1: korvel.v1.AccountSummary.revocations:type_name -> korvel.v1.RevocationStatus
+	15, // 0: korvel.v1.AccountSummary.devices:type_name -> korvel.v1.Device
+	16, // 1: korvel.v1.AccountSummary.revocations:type_name -> korvel.v1.RevocationStatus
 	0,  // 2: korvel.v1.AuditEntry.action:type_name -> korvel.v1.AuditEntry.Action
-	10, // 3: korvel.v1.ReadAuditLogResponse.entries:type_name -> korvel.v1.AuditEntry
-	15, // 4: korvel.v1.ClusterHealth.nodes:type_name -> korvel.v1.ClusterHealth.Node
-	16, // 5: korvel.v1.ClusterHealth.shards:type_name -> korvel.v1.ClusterHealth.Shard
-	1,  // 6: korvel.v1.Admin.GetSignInConfig:input_type -> korvel.v1.GetSignInConfigRequest
-	3,  // 7: korvel.v1.Admin.FindUsers:input_type -> korvel.v1.FindUsersRequest
-	5,  // 8: korvel.v1.Admin.GetAccount:input_type -> korvel.v1.GetAccountRequest
-	7,  // 9: korvel.v1.Admin.RevokeDevice:input_type -> korvel.v1.RevokeDeviceRequest
-	8,  // 10: korvel.v1.Admin.GetRevocation:input_type -> korvel.v1.GetDeviceRevocationRequest
-	9,  // 11: korvel.v1.Admin.DeactivateAccount:input_type -> korvel.v1.DeactivateAccountRequest
-	11, // 12: korvel.v1.Admin.ReadAuditLog:input_type -> korvel.v1.ReadAuditLogRequest
-	13, // 13: korvel.v1.Admin.GetClusterHealth:input_type -> korvel.v1.GetClusterHealthRequest
-	2,  // 14: korvel.v1.Admin.GetSignInConfig:output_type -> korvel.v1.SignInConfig
-	4,  // 15: korvel.v1.Admin.FindUsers:output_type -> korvel.v1.FindUsersResponse
-	6,  // 16: korvel.v1.Admin.GetAccount:output_type -> korvel.v1.AccountSummary
-	18, // 17: korvel.v1.Admin.RevokeDevice:output_type -> korvel.v1.RevocationStatus
-	18, // 18: korvel.v1.Admin.GetRevocation:output_type -> korvel.v1.RevocationStatus
-	6,  // 19: korvel.v1.Admin.DeactivateAccount:output_type -> korvel.v1.AccountSummary
-	12, // 20: korvel.v1.Admin.ReadAuditLog:output_type -> korvel.v1.ReadAuditLogResponse
-	14, // 21: korvel.v1.Admin.GetClusterHealth:output_type -> korvel.v1.ClusterHealth
-	14, // [14:22] is the sub-list for method output_type
-	6,  // [6:14] is the sub-list for method input_type
+	8,  // 3: korvel.v1.ReadAuditLogResponse.entries:type_name -> korvel.v1.AuditEntry
+	13, // 4: korvel.v1.ClusterHealth.nodes:type_name -> korvel.v1.ClusterHealth.Node
+	14, // 5: korvel.v1.ClusterHealth.shards:type_name -> korvel.v1.ClusterHealth.Shard
+	1,  // 6: korvel.v1.Admin.FindUsers:input_type -> korvel.v1.FindUsersRequest
+	3,  // 7: korvel.v1.Admin.GetAccount:input_type -> korvel.v1.GetAccountRequest
+	5,  // 8: korvel.v1.Admin.RevokeDevice:input_type -> korvel.v1.RevokeDeviceRequest
+	6,  // 9: korvel.v1.Admin.GetRevocation:input_type -> korvel.v1.GetDeviceRevocationRequest
+	7,  // 10: korvel.v1.Admin.DeactivateAccount:input_type -> korvel.v1.DeactivateAccountRequest
+	9,  // 11: korvel.v1.Admin.ReadAuditLog:input_type -> korvel.v1.ReadAuditLogRequest
+	11, // 12: korvel.v1.Admin.GetClusterHealth:input_type -> korvel.v1.GetClusterHealthRequest
+	2,  // 13: korvel.v1.Admin.FindUsers:output_type -> korvel.v1.FindUsersResponse
+	4,  // 14: korvel.v1.Admin.GetAccount:output_type -> korvel.v1.AccountSummary
+	16, // 15: korvel.v1.Admin.RevokeDevice:output_type -> korvel.v1.RevocationStatus
+	16, // 16: korvel.v1.Admin.GetRevocation:output_type -> korvel.v1.RevocationStatus
+	4,  // 17: korvel.v1.Admin.DeactivateAccount:output_type -> korvel.v1.AccountSummary
+	10, // 18: korvel.v1.Admin.ReadAuditLog:output_type -> korvel.v1.ReadAuditLogResponse
+	12, // 19: korvel.v1.Admin.GetClusterHealth:output_type -> korvel.v1.ClusterHealth
+	13, // [13:20] is the sub-list for method output_type
+	6,  // [6:13] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1202,7 +1104,7 @@ func file_proto_korvel_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_admin_proto_rawDesc), len(file_proto_korvel_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_GetSignInConfig_FullMethodName   = "/korvel.v1.Admin/GetSignInConfig"
 	Admin_FindUsers_FullMethodName         = "/korvel.v1.Admin/FindUsers"
 	Admin_GetAccount_FullMethodName        = "/korvel.v1.Admin/GetAccount"
 	Admin_RevokeDevice_FullMethodName      = "/korvel.v1.Admin/RevokeDevice"
@@ -37,8 +36,6 @@ const (
 // "authorization: Bearer TOKEN", where TOKEN is an administrator's OIDC ID token.
 // Every call is idempotent; retry after UNAVAILABLE.
 type AdminClient interface {
-	// GetSignInConfig is the only call that needs no token.
-	GetSignInConfig(ctx context.Context, in *GetSignInConfigRequest, opts ...grpc.CallOption) (*SignInConfig, error)
 	FindUsers(ctx context.Context, in *FindUsersRequest, opts ...grpc.CallOption) (*FindUsersResponse, error)
 	GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*AccountSummary, error)
 	// RevokeDevice returns once the revocation is recorded, before it is acknowledged.
@@ -56,16 +53,6 @@ type adminClient struct {
 
 func NewAdminClient(cc grpc.ClientConnInterface) AdminClient {
 	return &adminClient{cc}
-}
-
-func (c *adminClient) GetSignInConfig(ctx context.Context, in *GetSignInConfigRequest, opts ...grpc.CallOption) (*SignInConfig, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(SignInConfig)
-	err := c.cc.Invoke(ctx, Admin_GetSignInConfig_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
 }
 
 func (c *adminClient) FindUsers(ctx context.Context, in *FindUsersRequest, opts ...grpc.CallOption) (*FindUsersResponse, error) {
@@ -146,8 +133,6 @@ func (c *adminClient) GetClusterHealth(ctx context.Context, in *GetClusterHealth
 // "authorization: Bearer TOKEN", where TOKEN is an administrator's OIDC ID token.
 // Every call is idempotent; retry after UNAVAILABLE.
 type AdminServer interface {
-	// GetSignInConfig is the only call that needs no token.
-	GetSignInConfig(context.Context, *GetSignInConfigRequest) (*SignInConfig, error)
 	FindUsers(context.Context, *FindUsersRequest) (*FindUsersResponse, error)
 	GetAccount(context.Context, *GetAccountRequest) (*AccountSummary, error)
 	// RevokeDevice returns once the revocation is recorded, before it is acknowledged.
@@ -167,9 +152,6 @@ type AdminServer interface {
 // pointer dereference when methods are called.
 type UnimplementedAdminServer struct{}
 
-func (UnimplementedAdminServer) GetSignInConfig(context.Context, *GetSignInConfigRequest) (*SignInConfig, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetSignInConfig not implemented")
-}
 func (UnimplementedAdminServer) FindUsers(context.Context, *FindUsersRequest) (*FindUsersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindUsers not implemented")
 }
@@ -210,24 +192,6 @@ func RegisterAdminServer(s grpc.ServiceRegistrar, srv AdminServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Admin_ServiceDesc, srv)
-}
-
-func _Admin_GetSignInConfig_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetSignInConfigRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AdminServer).GetSignInConfig(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Admin_GetSignInConfig_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).GetSignInConfig(ctx, req.(*GetSignInConfigRequest))
-	}
-	return interceptor(ctx, in, info, handler)
 }
 
 func _Admin_FindUsers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -363,10 +327,6 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "korvel.v1.Admin",
 	HandlerType: (*AdminServer)(nil),
 	Methods: []grpc.MethodDesc{
-		{
-			MethodName: "GetSignInConfig",
-			Handler:    _Admin_GetSignInConfig_Handler,
-		},
 		{
 			MethodName: "FindUsers",
 			Handler:    _Admin_FindUsers_Handler,

@@ -1,0 +1,180 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/resolver"
+	"google.golang.org/grpc/resolver/manual"
+	"google.golang.org/grpc/status"
+
+	"korvel.example/korvel/internal/admin"
+	"korvel.example/korvel/internal/profile"
+	"korvel.example/korvel/internal/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	adminTokenVariable = "KORVEL_ADMIN_TOKEN"
+	adminCallTimeout   = 8 * time.Second
+	adminCallAttempts  = 3
+	adminRetryDelay    = 300 * time.Millisecond
+)
+
+// The exit codes of korvel admin, besides 0 and 1.
+const (
+	adminExitInvalid = 2 + iota
+	adminExitDenied
+	adminExitNotFound
+	adminExitUnavailable
+	adminExitIncomplete
+)
+
+var adminExitCodes = map[codes.Code]int{
+	codes.InvalidArgument: adminExitInvalid, codes.NotFound: adminExitNotFound,
+	codes.Unauthenticated: adminExitDenied, codes.PermissionDenied: adminExitDenied,
+	codes.Unavailable: adminExitUnavailable, codes.DeadlineExceeded: adminExitUnavailable,
+}
+
+type adminError struct {
+	error
+	exitCode int
+}
+
+func (e adminError) ExitCode() int { return e.exitCode }
+
+func newAdminError(exitCode int, format string, arguments ...any) error {
+	return adminError{fmt.Errorf(format, arguments...), exitCode}
+}
+
+// adminSession is the state of one korvel admin command.
+type adminSession struct {
+	profilePath string
+	useJSON     bool
+
+	output, errorOutput io.Writer
+	token               string
+	client              korvelv1.AdminClient
+}
+
+func newAdminCommand() *cobra.Command {
+	s := &adminSession{}
+	command := &cobra.Command{
+		Use:   "admin",
+		Short: "Find users, revoke devices and inspect the cluster as an administrator",
+		Long: "Each command signs in, unless " + adminTokenVariable + ` holds a token from "korvel admin login".
+
+Exit codes: 0 success, 1 other failure, 2 invalid input, 3 sign-in refused, 4 not found,
+5 cluster unavailable (safe to repeat), 6 revocation pending or cluster degraded.`,
+		Args: checkAdminArguments(cobra.NoArgs),
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return adminError{err, adminExitInvalid} })
+	flags := command.PersistentFlags()
+	flags.StringVar(&s.profilePath, "profile", os.Getenv(profile.EnvironmentVariable), "client profile of the cluster (default: $"+profile.EnvironmentVariable+")")
+	flags.BoolVar(&s.useJSON, "json", false, "print one JSON object per line")
+	command.AddCommand(s.newLoginCommand(), s.newUsersCommand(), s.newDevicesCommand(), s.newRevokeCommand(), s.newStatusCommand(),
+		s.newDeactivateCommand(), s.newAuditCommand(), s.newHealthCommand())
+	return command
+}
+
+func checkAdminArguments(check cobra.PositionalArgs) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if err := check(command, arguments); err != nil {
+			return newAdminError(adminExitInvalid, "%w; usage: %s", err, command.UseLine())
+		}
+		return nil
+	}
+}
+
+// newSubcommand returns a command that signs in and connects before it calls run.
+func (s *adminSession) newSubcommand(use, short string, check cobra.PositionalArgs, run func(ctx context.Context, arguments []string) error) *cobra.Command {
+	return &cobra.Command{Use: use, Short: short, Args: checkAdminArguments(check), RunE: func(command *cobra.Command, arguments []string) error {
+		s.output, s.errorOutput = command.OutOrStdout(), command.ErrOrStderr()
+		if s.profilePath == "" {
+			return newAdminError(adminExitInvalid, "set --profile or %s to the cluster's %s", profile.EnvironmentVariable, profile.FileName)
+		}
+		cluster, err := profile.Load(s.profilePath)
+		if err != nil {
+			return adminError{err, adminExitInvalid}
+		}
+		connection, err := dialAdmin(cluster)
+		if err != nil {
+			return adminError{err, adminExitInvalid}
+		}
+		defer connection.Close()
+		if s.token, err = s.fetchToken(command, cluster); err != nil {
+			return adminError{err, adminExitDenied}
+		}
+		s.client = korvelv1.NewAdminClient(connection)
+		return run(admin.AttachToken(command.Context(), s.token), arguments)
+	}}
+}
+
+func (s *adminSession) fetchToken(command *cobra.Command, cluster profile.Profile) (string, error) {
+	if token := strings.TrimSpace(os.Getenv(adminTokenVariable)); token != "" && command.Name() != "login" {
+		return token, nil
+	}
+	return newProfileSignIn(cluster, signin.DevelopmentAdministrator, s.errorOutput)(command.Context(), rand.Text())
+}
+
+// newProfileSignIn returns the sign-in function of a cluster. It prints the URL to open on prompt.
+// Only the development issuer is told the user.
+func newProfileSignIn(cluster profile.Profile, user string, prompt io.Writer) func(ctx context.Context, nonce string) (string, error) {
+	if cluster.IsDevelopment {
+		return func(ctx context.Context, nonce string) (string, error) {
+			return signin.FetchDevelopmentToken(ctx, cluster.IssuerURL, user, nonce)
+		}
+	}
+	return signin.BrowserFlow{
+		IssuerURL: cluster.IssuerURL, ClientID: cluster.ClientID,
+		ClientSecret: os.Getenv("KORVEL_CLIENT_SECRET"), RedirectAddress: os.Getenv("KORVEL_REDIRECT_ADDRESS"),
+		OpenURL: func(url string) error {
+			_, err := fmt.Fprintf(prompt, "Open this URL in a browser on this machine to sign in:\n%s\n", url)
+			return err
+		},
+	}.FetchToken
+}
+
+// dialAdmin returns a connection that spreads its calls over the reachable nodes.
+func dialAdmin(cluster profile.Profile) (*grpc.ClientConn, error) {
+	tlsConfig, err := cluster.LoadTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	var state resolver.State
+	for _, address := range cluster.Addresses {
+		state.Addresses = append(state.Addresses, resolver.Address{Addr: address, ServerName: address})
+	}
+	nodes := manual.NewBuilderWithScheme("korvel")
+	nodes.InitialState(state)
+	return grpc.NewClient("korvel:///nodes", grpc.WithResolvers(nodes), grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
+		grpc.WithDefaultServiceConfig(`{"loadBalancingConfig": [{"round_robin": {}}]}`), grpc.WithUnaryInterceptor(retryAdminCall))
+}
+
+// retryAdminCall repeats a call whose node is down or silent, and gives its error an exit code.
+func retryAdminCall(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	for attempt := 1; ; attempt++ {
+		attemptContext, cancel := context.WithTimeout(ctx, adminCallTimeout)
+		err := invoke(attemptContext, method, request, reply, connection, options...)
+		cancel()
+		exitCode, found := adminExitCodes[status.Code(err)]
+		if !found {
+			return err
+		}
+		if exitCode != adminExitUnavailable || attempt == adminCallAttempts || ctx.Err() != nil {
+			return adminError{errors.New(status.Convert(err).Message()), exitCode}
+		}
+		time.Sleep(adminRetryDelay)
+	}
+}

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"korvel.example/korvel/internal/admin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+func (s *adminSession) newLoginCommand() *cobra.Command {
+	return s.newSubcommand("login", "Sign in and print a token for "+adminTokenVariable, cobra.NoArgs, func(ctx context.Context, _ []string) error {
+		if _, err := s.client.GetClusterHealth(ctx, &korvelv1.GetClusterHealthRequest{}); err != nil {
+			return err
+		}
+		if s.useJSON {
+			return s.printJSON(map[string]string{"token": s.token})
+		}
+		return s.printTable([][]any{{s.token}})
+	})
+}
+
+func (s *adminSession) newUsersCommand() *cobra.Command {
+	request := &korvelv1.FindUsersRequest{}
+	command := s.newSubcommand("users [PREFIX]", "List the users whose names start with PREFIX", cobra.MaximumNArgs(1), func(ctx context.Context, arguments []string) error {
+		request.Prefix = strings.Join(arguments, "")
+		response, err := s.client.FindUsers(ctx, request)
+		if err != nil {
+			return err
+		}
+		var rows [][]any
+		for _, user := range response.Users {
+			rows = append(rows, []any{user})
+		}
+		if len(rows) == int(request.Limit) {
+			fmt.Fprintf(s.errorOutput, "The list stops at --limit %d.\n", request.Limit)
+		}
+		return s.printResult(response, rows)
+	})
+	command.Flags().BoolVar(&request.PendingOnly, "pending", false, "only users with a revocation that is not done")
+	command.Flags().Uint32Var(&request.Limit, "limit", admin.MaxPageSize, "maximum number of users")
+	return command
+}
+
+func (s *adminSession) newDevicesCommand() *cobra.Command {
+	return s.newSubcommand("devices USER", "List a user's devices", cobra.ExactArgs(1), func(ctx context.Context, arguments []string) error {
+		summary, err := s.client.GetAccount(ctx, &korvelv1.GetAccountRequest{User: arguments[0]})
+		if err != nil {
+			return err
+		}
+		return s.printAccount(summary)
+	})
+}
+
+func (s *adminSession) printAccount(summary *korvelv1.AccountSummary) error {
+	rows := [][]any{{"ID", "NAME", "STATE", "ADDED"}}
+	for _, device := range summary.Devices {
+		rows = append(rows, []any{abbreviateDeviceKey(device.Key), device.Name, formatEnumValue(device.State), formatUnixMilliseconds(device.CreatedUnixMs)})
+	}
+	if summary.Deactivated {
+		rows = append(rows, []any{fmt.Sprintf("The account is deactivated. Groups that have yet to remove it: %d.", summary.GroupCount)})
+	}
+	return s.printResult(summary, rows)
+}
+
+func (s *adminSession) newDeactivateCommand() *cobra.Command {
+	var isConfirmed bool
+	checkConfirmation := func(*cobra.Command, []string) error {
+		if !isConfirmed {
+			return errors.New("deactivation cannot be undone and needs --yes")
+		}
+		return nil
+	}
+	command := s.newSubcommand("deactivate USER", "Permanently revoke all of a user's devices and remove the user from every group",
+		cobra.MatchAll(cobra.ExactArgs(1), checkConfirmation), func(ctx context.Context, arguments []string) error {
+			summary, err := s.client.DeactivateAccount(ctx, &korvelv1.DeactivateAccountRequest{User: arguments[0]})
+			if err != nil {
+				return err
+			}
+			return s.printAccount(summary)
+		})
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "confirm the deactivation")
+	return command
+}
+
+func (s *adminSession) newAuditCommand() *cobra.Command {
+	var limit uint32
+	command := s.newSubcommand("audit [USER]", "Print the audit log, newest first", cobra.MaximumNArgs(1), func(ctx context.Context, arguments []string) error {
+		log, err := s.readAuditLog(ctx, strings.Join(arguments, ""), limit)
+		if err != nil {
+			return err
+		}
+		rows := [][]any{{"TIME", "USER", "ACTION", "DEVICE", "BY"}}
+		for _, entry := range log.Entries {
+			actor := "service"
+			if entry.Administrator != "" {
+				actor = "administrator " + entry.Administrator
+			} else if len(entry.ActorDeviceKey) > 0 {
+				actor = "device " + abbreviateDeviceKey(entry.ActorDeviceKey)
+			}
+			rows = append(rows, []any{formatUnixMilliseconds(entry.UnixMs), entry.User, formatEnumValue(entry.Action), abbreviateDeviceKey(entry.DeviceKey), actor})
+		}
+		return s.printResult(log, rows)
+	})
+	command.Flags().Uint32Var(&limit, "limit", 100, "maximum number of entries")
+	return command
+}
+
+func (s *adminSession) readAuditLog(ctx context.Context, user string, limit uint32) (*korvelv1.ReadAuditLogResponse, error) {
+	log, request := &korvelv1.ReadAuditLogResponse{}, &korvelv1.ReadAuditLogRequest{User: user}
+	for ; limit > 0; limit -= request.Limit {
+		request.Limit = min(limit, admin.MaxPageSize)
+		page, err := s.client.ReadAuditLog(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if log.Entries = append(log.Entries, page.Entries...); len(page.Entries) < int(request.Limit) {
+			break
+		}
+		request.BeforeCursor = page.Entries[len(page.Entries)-1].Cursor
+	}
+	return log, nil
+}
+
+func (s *adminSession) newHealthCommand() *cobra.Command {
+	return s.newSubcommand("health", "Show the nodes and the shards that need attention", cobra.NoArgs, func(ctx context.Context, _ []string) error {
+		health, err := s.client.GetClusterHealth(ctx, &korvelv1.GetClusterHealthRequest{})
+		if err != nil {
+			return err
+		}
+		rows, healthyCount := [][]any{{"NODE", "ADDRESS", "ZONE", "LIVENESS", "DRAINING", "REPLICAS", "LEADERS"}}, 0
+		for _, node := range health.Nodes {
+			rows = append(rows, []any{node.Id, node.Address, cmp.Or(node.Zone, "-"), node.Liveness, node.Draining, node.ReplicaCount, node.LeaderCount})
+		}
+		for _, shard := range health.Shards {
+			if shard.WaitReason == "" {
+				healthyCount++
+			} else {
+				rows = append(rows, []any{fmt.Sprintf("shard %s, leader %d, replicas %d: %s", shard.Id, shard.Leader, shard.Replicas, shard.WaitReason)})
+			}
+		}
+		rows = append(rows, []any{fmt.Sprintf("%d of %d shards are healthy.", healthyCount, len(health.Shards))})
+		if err := s.printResult(health, rows); err != nil || health.Healthy {
+			return err
+		}
+		return newAdminError(adminExitIncomplete, "the cluster is degraded")
+	})
+}

@@ -1,0 +1,229 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	adminPollInterval = 200 * time.Millisecond
+	adminConcurrency  = 32
+)
+
+// revocationGoal reports whether a revocation has reached the stage that a command waits for.
+type revocationGoal func(*korvelv1.RevocationStatus) bool
+
+func (s *adminSession) newRevokeCommand() *cobra.Command {
+	var path string
+	var targets []*revocationTarget
+	var watch bool
+	var timeout time.Duration
+	parseTargets := func(_ *cobra.Command, arguments []string) (err error) {
+		switch {
+		case path == "" && len(arguments) == 2:
+			targets = []*revocationTarget{{user: arguments[0], selector: arguments[1]}}
+		case path != "" && len(arguments) == 0:
+			targets, err = readRevocationFile(path)
+		default:
+			err = errors.New("expected either USER and DEVICE, or --file")
+		}
+		return err
+	}
+	command := s.newSubcommand("revoke {USER DEVICE | --file FILE}", "Revoke devices, by name or ID, and wait until they are locked out", parseTargets,
+		func(ctx context.Context, _ []string) error {
+			updateTargets(targets, func(target *revocationTarget) (*korvelv1.RevocationStatus, error) {
+				key, err := s.findDeviceKey(ctx, target)
+				if err != nil {
+					return nil, err
+				}
+				return s.client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: target.user, DeviceKey: key})
+			})
+			goal := (*korvelv1.RevocationStatus).GetAcknowledged
+			if watch {
+				goal = (*korvelv1.RevocationStatus).GetDone
+			}
+			return s.followTargets(ctx, targets, goal, timeout)
+		})
+	command.Flags().StringVar(&path, "file", "", "CSV file with one user and device per line")
+	addWatchFlags(command, &watch, &timeout)
+	return command
+}
+
+func addWatchFlags(command *cobra.Command, watch *bool, timeout *time.Duration) {
+	command.Flags().BoolVar(watch, "watch", false, "print progress until every group is done")
+	command.Flags().DurationVar(timeout, "timeout", 15*time.Minute, "maximum time to wait; the revocation continues afterwards")
+}
+
+func (s *adminSession) findDeviceKey(ctx context.Context, target *revocationTarget) ([]byte, error) {
+	summary, err := s.client.GetAccount(ctx, &korvelv1.GetAccountRequest{User: target.user})
+	if err != nil {
+		return nil, err
+	}
+	return selectDeviceKey(summary.Devices, target.selector)
+}
+
+func (s *adminSession) newStatusCommand() *cobra.Command {
+	var watch bool
+	var timeout time.Duration
+	command := s.newSubcommand("status USER [DEVICE]", "Show a user's revocations, with each pending group and its reason", cobra.RangeArgs(1, 2),
+		func(ctx context.Context, arguments []string) error {
+			targets, err := s.listRevocations(ctx, arguments[0], arguments[1:])
+			if err != nil {
+				return err
+			}
+			if !watch {
+				timeout = 0
+			}
+			return s.followTargets(ctx, targets, (*korvelv1.RevocationStatus).GetDone, timeout)
+		})
+	addWatchFlags(command, &watch, &timeout)
+	return command
+}
+
+// listRevocations returns the revocations of user, or only that of selectors[0] if there is one.
+func (s *adminSession) listRevocations(ctx context.Context, user string, selectors []string) (targets []*revocationTarget, err error) {
+	summary, err := s.client.GetAccount(ctx, &korvelv1.GetAccountRequest{User: user})
+	var selectedKey []byte
+	if err == nil && len(selectors) > 0 {
+		selectedKey, err = selectDeviceKey(summary.Devices, selectors[0])
+	}
+	if err != nil {
+		return nil, err
+	}
+	names := map[string]string{}
+	for _, device := range summary.Devices {
+		names[string(device.Key)] = device.Name
+	}
+	for _, status := range summary.Revocations {
+		if key := string(status.DeviceKey); selectedKey == nil || key == string(selectedKey) {
+			targets = append(targets, &revocationTarget{user: user, selector: names[key], status: status})
+		}
+	}
+	if len(targets) == 0 {
+		return nil, newAdminError(adminExitNotFound, "user %q has no matching revoked device", user)
+	}
+	return targets, nil
+}
+
+func updateTargets(targets []*revocationTarget, call func(*revocationTarget) (*korvelv1.RevocationStatus, error)) {
+	var calls errgroup.Group
+	calls.SetLimit(adminConcurrency)
+	for _, target := range targets {
+		calls.Go(func() error {
+			status, err := call(target)
+			target.status, target.err = cmp.Or(status, target.status), err
+			return nil
+		})
+	}
+	_ = calls.Wait() // Each error is in its target.
+}
+
+func selectWaitingTargets(targets []*revocationTarget, goal revocationGoal) (waiting []*revocationTarget) {
+	for _, target := range targets {
+		failure, _ := errors.AsType[adminError](target.err)
+		if target.status != nil && !goal(target.status) && (target.err == nil || failure.exitCode == adminExitUnavailable) {
+			waiting = append(waiting, target)
+		}
+	}
+	return waiting
+}
+
+// followTargets polls until every target has reached goal or timeout elapses, and prints the results.
+func (s *adminSession) followTargets(ctx context.Context, targets []*revocationTarget, goal revocationGoal, timeout time.Duration) error {
+	pollTargets := func(listPending bool) {
+		updateTargets(selectWaitingTargets(targets, goal), func(target *revocationTarget) (*korvelv1.RevocationStatus, error) {
+			return s.client.GetRevocation(ctx, &korvelv1.GetDeviceRevocationRequest{User: target.user, DeviceKey: target.status.DeviceKey, ListPending: listPending})
+		})
+	}
+	previousProgress := ""
+	for deadline := time.Now().Add(timeout); ctx.Err() == nil && time.Now().Before(deadline) && len(selectWaitingTargets(targets, goal)) > 0; {
+		if progress := summarizeTargets(targets); progress != previousProgress {
+			previousProgress = progress
+			fmt.Fprintln(s.errorOutput, progress)
+		}
+		time.Sleep(adminPollInterval)
+		pollTargets(false)
+	}
+	pollTargets(true)
+	return cmp.Or(s.printTargets(targets), checkTargets(targets, goal))
+}
+
+func summarizeTargets(targets []*revocationTarget) string {
+	var acknowledged, refreshed, evicted, pending uint32
+	for _, target := range targets {
+		if target.status.GetAcknowledged() {
+			acknowledged++
+		}
+		refreshed += target.status.GetRefreshedCount()
+		evicted += target.status.GetEvictedCount()
+		pending += target.status.GetPendingCount()
+	}
+	return fmt.Sprintf("%d of %d devices locked out; groups: %d refreshed, %d evicted, %d pending", acknowledged, len(targets), refreshed, evicted, pending)
+}
+
+func checkTargets(targets []*revocationTarget, goal revocationGoal) error {
+	var failures []error
+	for _, target := range targets {
+		if target.err != nil {
+			failures = append(failures, fmt.Errorf("user %q, device %q: %w", target.user, target.selector, target.err))
+		}
+	}
+	if waiting := selectWaitingTargets(targets, goal); len(waiting) > 0 {
+		failures = append(failures, newAdminError(adminExitIncomplete, "%d of %d revocations are pending", len(waiting), len(targets)))
+	}
+	return errors.Join(failures...)
+}
+
+func (t *revocationTarget) describeState() string {
+	switch {
+	case t.status == nil:
+		return "failed"
+	case t.status.Done:
+		return "done"
+	case t.status.Acknowledged:
+		return "locked out"
+	}
+	return "recorded"
+}
+
+func (s *adminSession) printTargets(targets []*revocationTarget) error {
+	if s.useJSON {
+		return s.printTargetsAsJSON(targets)
+	}
+	rows, pendingRows := [][]any{{"USER", "DEVICE", "ID", "STATE", "REFRESHED", "EVICTED", "PENDING"}}, [][]any{}
+	for _, target := range targets {
+		status := target.status
+		rows = append(rows, []any{target.user, target.selector, abbreviateDeviceKey(status.GetDeviceKey()), target.describeState(),
+			status.GetRefreshedCount(), status.GetEvictedCount(), status.GetPendingCount()})
+		for _, group := range status.GetPending() {
+			pendingRows = append(pendingRows, []any{target.user, target.selector, hex.EncodeToString(group.GroupId), formatEnumValue(group.Reason)})
+		}
+	}
+	if len(pendingRows) > 0 {
+		rows = append(append(rows, nil, []any{"USER", "DEVICE", "PENDING GROUP", "REASON"}), pendingRows...)
+	}
+	return s.printTable(rows)
+}
+
+func (s *adminSession) printTargetsAsJSON(targets []*revocationTarget) error {
+	for _, target := range targets {
+		object := convertProtoMessage(target.status)
+		object["user"], object["device"] = target.user, target.selector
+		if target.err != nil {
+			object["error"] = target.err.Error()
+		}
+		if err := s.printJSON(object); err != nil {
+			return err
+		}
+	}
+	return nil
+}
