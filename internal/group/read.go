@@ -110,6 +110,9 @@ func (v *View) GetJoin(id ID, user string) (*korvelv1.GetJoinResponse, error) {
 		return nil, korvelv1.Errorf(korvelv1.Error_EXPIRED, "the join at record %d is no longer retained", member.JoinSequence)
 	}
 	response := &korvelv1.GetJoinResponse{Kind: member.JoinKind, Sequence: member.JoinSequence, TreeEpoch: member.JoinEpoch}
+	if count := len(member.Spans); count > 1 {
+		response.PreviousRemovalSequence = member.Spans[count-2].LastSequence
+	}
 	if member.JoinKind == korvelv1.GetJoinResponse_EXTERNAL_COMMIT {
 		encoded, _ := v.reader.Get(recordTable.buildNumberKey(id, member.JoinSequence))
 		response.Message, response.TreeEpoch = v.parseRecord(encoded).body, member.JoinEpoch-1

@@ -1018,11 +1018,13 @@ type GetJoinResponse struct {
 	// CREATION: the GroupInfo of epoch 0. EXTERNAL_COMMIT: that of the epoch before the commit.
 	GroupInfo []byte `protobuf:"bytes,4,opt,name=group_info,json=groupInfo,proto3" json:"group_info,omitempty"`
 	// The tree that belongs to the Welcome or to group_info.
-	TreeEpoch     uint64 `protobuf:"varint,5,opt,name=tree_epoch,json=treeEpoch,proto3" json:"tree_epoch,omitempty"`
-	TreeHash      []byte `protobuf:"bytes,6,opt,name=tree_hash,json=treeHash,proto3" json:"tree_hash,omitempty"`
-	Tree          []byte `protobuf:"bytes,7,opt,name=tree,proto3" json:"tree,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TreeEpoch uint64 `protobuf:"varint,5,opt,name=tree_epoch,json=treeEpoch,proto3" json:"tree_epoch,omitempty"`
+	TreeHash  []byte `protobuf:"bytes,6,opt,name=tree_hash,json=treeHash,proto3" json:"tree_hash,omitempty"`
+	Tree      []byte `protobuf:"bytes,7,opt,name=tree,proto3" json:"tree,omitempty"`
+	// The record that ended the user's previous membership, or zero if there was none.
+	PreviousRemovalSequence uint64 `protobuf:"varint,8,opt,name=previous_removal_sequence,json=previousRemovalSequence,proto3" json:"previous_removal_sequence,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *GetJoinResponse) Reset() {
@@ -1102,6 +1104,13 @@ func (x *GetJoinResponse) GetTree() []byte {
 		return x.Tree
 	}
 	return nil
+}
+
+func (x *GetJoinResponse) GetPreviousRemovalSequence() uint64 {
+	if x != nil {
+		return x.PreviousRemovalSequence
+	}
+	return 0
 }
 
 type GetTreeRequest struct {
@@ -1530,7 +1539,7 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0efirst_sequence\x18\x04 \x01(\x04R\rfirstSequence\"-\n" +
 	"\x0eGetJoinRequest\x12\x1b\n" +
-	"\tomit_tree\x18\x01 \x01(\bR\bomitTree\"\xb4\x02\n" +
+	"\tomit_tree\x18\x01 \x01(\bR\bomitTree\"\xf0\x02\n" +
 	"\x0fGetJoinResponse\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\x04kind\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -1540,7 +1549,8 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\n" +
 	"tree_epoch\x18\x05 \x01(\x04R\ttreeEpoch\x12\x1b\n" +
 	"\ttree_hash\x18\x06 \x01(\fR\btreeHash\x12\x12\n" +
-	"\x04tree\x18\a \x01(\fR\x04tree\"G\n" +
+	"\x04tree\x18\a \x01(\fR\x04tree\x12:\n" +
+	"\x19previous_removal_sequence\x18\b \x01(\x04R\x17previousRemovalSequence\"G\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWELCOME\x10\x01\x12\f\n" +

@@ -384,6 +384,7 @@ func (m *GetJoinResponse) CloneVT() *GetJoinResponse {
 	r.Kind = m.Kind
 	r.Sequence = m.Sequence
 	r.TreeEpoch = m.TreeEpoch
+	r.PreviousRemovalSequence = m.PreviousRemovalSequence
 	if rhs := m.Message; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1366,6 +1367,11 @@ func (m *GetJoinResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousRemovalSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousRemovalSequence))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Tree) > 0 {
 		i -= len(m.Tree)
 		copy(dAtA[i:], m.Tree)
@@ -2065,6 +2071,9 @@ func (m *GetJoinResponse) SizeVT() (n int) {
 	l = len(m.Tree)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PreviousRemovalSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousRemovalSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4293,6 +4302,25 @@ func (m *GetJoinResponse) UnmarshalVT(dAtA []byte) error {
 				m.Tree = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousRemovalSequence", wireType)
+			}
+			m.PreviousRemovalSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousRemovalSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,126 @@
+package groupservice
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"korvel.example/korvel/internal/group/grouptest"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// refreshLeaf follows the client protocol until the member's leaf has its latest credential.
+func (f *fixture) refreshLeaf(member *grouptest.Member, roundTrip time.Duration, canPropose bool) {
+	for conflict := (&korvelv1.Conflict{}); !bytes.Equal(grouptest.Must(member.Group.OwnLeaf()).SignatureKey, member.Leaf.SignatureKey.Public); {
+		var references []*mls.Message
+		for _, proposal := range conflict.Proposals {
+			references = append(references, grouptest.Must(mls.ParseMessage(proposal.Body)))
+		}
+		var request proto.Message
+		if conflict.SubmitProposal && canPropose {
+			request = member.BuildUpdate()
+		} else {
+			request = member.BuildCommit(references)
+		}
+		time.Sleep(roundTrip + time.Duration(conflict.RetryAfterMs)*time.Millisecond)
+		response := f.submitRequest(member, request)
+		if conflict = response.GetCommit().GetConflict(); conflict == nil {
+			if response.GetError() != nil {
+				f.Errorf("refresh of %s: %v", member.User, response)
+			}
+			return
+		}
+		member.ProcessRecords(conflict.Records)
+	}
+}
+
+// refreshAllLeaves returns the virtual time that the refreshes took.
+func (f *fixture) refreshAllLeaves(getRoundTrip func(index int) time.Duration, canPropose bool) time.Duration {
+	start := time.Now()
+	var refreshes sync.WaitGroup
+	for index, member := range f.members {
+		member.IssueCredential(1)
+		refreshes.Go(func() { f.refreshLeaf(member, getRoundTrip(index), canPropose) })
+	}
+	refreshes.Wait()
+	elapsed := time.Since(start)
+	f.syncMembers(f.members...)
+	for _, member := range f.members {
+		f.requireMembership(member, korvelv1.Membership_MEMBER, 1)
+		if !bytes.Equal(member.Group.EpochAuthenticator(), f.members[0].Group.EpochAuthenticator()) {
+			f.Fatalf("%s has diverged", member.User)
+		}
+	}
+	f.Logf("%d refreshes took %v and %d epochs", len(f.members), elapsed, f.members[0].Group.Epoch()-1)
+	return elapsed
+}
+
+func TestManyRefreshesShareFewCommits(t *testing.T) {
+	runWithGroup(t, 60, func(f *fixture) {
+		getRoundTrip := func(index int) time.Duration { return time.Duration(200+index) * time.Millisecond }
+		if elapsed := f.refreshAllLeaves(getRoundTrip, true); elapsed > 5*getRoundTrip(60) {
+			f.Fatalf("refreshes took %v, expected at most 5 round trips", elapsed)
+		}
+	})
+}
+
+func TestSlowAndNonProposingClientsFinish(t *testing.T) {
+	for _, canPropose := range []bool{true, false} {
+		runWithGroup(t, 10, func(f *fixture) {
+			getRoundTrip := func(index int) time.Duration { return time.Duration(1+index*index) * 30 * time.Millisecond }
+			if elapsed := f.refreshAllLeaves(getRoundTrip, canPropose); elapsed > time.Minute {
+				f.Fatalf("refreshes took %v", elapsed)
+			}
+		})
+	}
+}
+
+func TestBusyGroupDoesNotStarveARefresh(t *testing.T) {
+	for _, roundTrip := range []time.Duration{500 * time.Millisecond, 5 * time.Second} {
+		runWithGroup(t, 2, func(f *fixture) {
+			slow, busy, start := f.members[0], f.members[1], time.Now()
+			slow.IssueCredential(1)
+			done := make(chan struct{})
+			go func() { f.refreshLeaf(slow, roundTrip, true); close(done) }()
+			for time.Since(start) < time.Minute {
+				select {
+				case <-done:
+					f.requireMembership(slow, korvelv1.Membership_MEMBER, 1)
+					return
+				case <-time.After(230 * time.Millisecond):
+					f.syncMembers(busy)
+					f.requireSuccess(busy, busy.BuildMessage("messages flow during a reservation"))
+					f.submitRequest(busy, busy.BuildCommit(nil))
+				}
+			}
+			f.Error("the refresh took over a minute")
+			<-done
+		})
+	}
+}
+
+func TestUnusedReservationsLengthenAndExhaustTheQuota(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		idle, other := f.members[0], f.members[1]
+		idle.IssueCredential(1)
+		lostCommit := idle.BuildCommit(nil)
+		for _, expectedSeconds := range []uint32{1, 2, 4, 8, 8, 0} {
+			f.commitProposals(other)
+			reservedMs := f.submitRequest(idle, lostCommit).GetCommit().GetConflict().GetReservedMs()
+			if reservedMs/1000 != expectedSeconds {
+				f.Fatalf("reserved for %d ms, expected about %d s", reservedMs, expectedSeconds)
+			}
+			if reservedMs > 0 {
+				blocked := other.BuildCommit(nil)
+				f.requireConflict(other, blocked)
+				time.Sleep(time.Duration(reservedMs) * time.Millisecond)
+				f.requireConflict(other, blocked) // A refusal is final.
+			}
+		}
+		f.commitProposals(other)
+	})
+}
