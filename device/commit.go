@@ -138,8 +138,6 @@ func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Confl
 	if err != nil && len(held) > 0 {
 		// Held proposals can be valid alone and invalid together. Nothing was sent.
 		return t.prepareHandshake(plan, nil, generation)
-	} else if errors.Is(err, mls.ErrDuplicateIdentity) {
-		return nil, fmt.Errorf("%w: %w", ErrAlreadyMember, err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -172,6 +170,12 @@ func (t *transaction) buildCommitOptions(plan commitPlan, held [][]byte) (option
 		removed, options.Proposals = append(removed, index), append(options.Proposals, mls.NewRemoveProposal(index))
 	}
 	for _, keyPackage := range plan.add {
+		user := readIdentity(keyPackage.Leaf.Credential)
+		if index, _, err := t.mls.Tree().FindLeaf(user); err != nil {
+			return options, err
+		} else if index != mls.NoLeaf && !slices.Contains(removed, index) {
+			return options, fmt.Errorf("%w: user %q, group %s", ErrAlreadyMember, user, t.group.id)
+		}
 		options.Proposals = append(options.Proposals, mls.NewAddProposal(keyPackage))
 	}
 	options.References, err = t.selectProposals(slices.Concat(t.proposals, held), removed)
@@ -202,7 +206,7 @@ func (t *transaction) prepareUpdateProposal(generation generation) (*submission,
 	if err != nil {
 		return nil, err
 	}
-	// The operation is not consumed on a conflict, because the proposal may still be committed.
+	t.proposed = append(slices.Clip(t.proposed), proposed.Operation)
 	request := &korvelv1.ProposeUpdateRequest{Proposal: proposed.Message.Marshal(), AfterSequence: t.sequence}
 	return &submission{
 		request:         &korvelv1.Request{Body: &korvelv1.Request_ProposeUpdate{ProposeUpdate: request}},
@@ -235,6 +239,7 @@ func (g *group) submit(ctx context.Context, prepared *submission) (attemptResult
 	d.observe(attempt)
 	response, err := g.call(ctx, prepared.request)
 	if err != nil {
+		d.consumeIfRefused(prepared.operation, err)
 		return attemptResult{}, err
 	}
 	reply := response.GetCommit()

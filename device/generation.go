@@ -151,6 +151,14 @@ func (a *account) buildReservation(operationType virtualclient.OperationType, mi
 	return &korvelv1.ReserveGenerationsRequest{EpochId: a.credential.EpochID, OperationType: uint32(operationType), Count: count}
 }
 
+// consumeIfRefused consumes operation if err says that its request was not and will not be applied.
+func (d *Device) consumeIfRefused(operation *virtualclient.Operation, err error) {
+	if hasCode(err, korvelv1.Error_STALE_CREDENTIAL, korvelv1.Error_KEY_PACKAGE_REJECTED, korvelv1.Error_ALREADY_EXISTS,
+		korvelv1.Error_INVALID_ARGUMENT, korvelv1.Error_TOO_LARGE) {
+		d.consumeOperation(operation)
+	}
+}
+
 // consumeOperation deletes the secret of operation from memory at once, and from the store soon.
 func (d *Device) consumeOperation(operation *virtualclient.Operation) {
 	if d.keyring.Consume(operation); operation != nil && d.writer != nil {

@@ -87,13 +87,12 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 
 // adoptTransition enters the inner epoch that record started.
 func (a *account) adoptTransition(transition *virtualclient.Transition, record *korvelv1.AccountRecord) (err error) {
-	d, epoch, issued := a.device, transition.Epoch, a.credential
-	if epoch != nil && len(record.Credential) > 0 {
-		if issued, err = d.config.Shared.verifyCredential(record.Credential, epoch.SigningPublicKey()); err != nil {
-			return err
-		} else if issued.User != d.User() || !bytes.Equal(issued.EpochID, epoch.ID()) {
-			return fmt.Errorf("%w: credential is for user %q and epoch_id %x", errInvalidResponse, issued.User, issued.EpochID)
-		}
+	d, epoch := a.device, transition.Epoch
+	// The service certifies what the committer claims. A false claim must not stop the log, or a
+	// thief could block its own revocation.
+	issued, err := d.verifyEpochCredential(epoch, record.Credential)
+	if isTransient(err) || err != nil && (a.credential == nil || transition == a.pending) && len(record.Credential) > 0 {
+		return err
 	}
 	if d.writer != nil {
 		encoded, err := transition.Inner.Marshal()
@@ -108,11 +107,25 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 	if epoch != nil {
 		d.keyring.AddEpoch(epoch)
 	}
-	if issued == a.credential {
+	if a.stored.LacksCredential = issued == nil; issued == nil {
 		return nil
 	}
 	a.credential, a.stored.Credential = issued, record.Credential
 	return d.keyring.SetCredential(epoch.ID(), record.Credential)
+}
+
+// verifyEpochCredential returns the credential in encoded if it certifies epoch for this user.
+func (d *Device) verifyEpochCredential(epoch *virtualclient.Epoch, encoded []byte) (*credential.Credential, error) {
+	if epoch == nil || len(encoded) == 0 {
+		return nil, fmt.Errorf("%w: inner commit has no derivation epoch or no credential", errInvalidResponse)
+	}
+	issued, err := d.config.Shared.verifyCredential(encoded, epoch.SigningPublicKey())
+	if err != nil {
+		return nil, err
+	} else if issued.User != d.User() || !bytes.Equal(issued.EpochID, epoch.ID()) {
+		return nil, fmt.Errorf("%w: credential is for user %q and epoch_id %x", errInvalidResponse, issued.User, issued.EpochID)
+	}
+	return issued, nil
 }
 
 // trimRevokedKeys forgets the revoked devices that have no inner leaf.
@@ -128,7 +141,7 @@ func (a *account) hasInnerLeaf(key ed25519.PublicKey) bool {
 
 // hasCurrentCredential reports that no revoked device knows the newest derivation epoch (I1, I2).
 func (a *account) hasCurrentCredential() bool {
-	return !a.credential.IsStale(a.stored.RevocationCount) && len(a.stored.RevokedKeys) == 0
+	return !a.credential.IsStale(a.stored.RevocationCount) && len(a.stored.RevokedKeys) == 0 && !a.stored.LacksCredential
 }
 
 func (a *account) needsInnerWork() bool {
@@ -288,7 +301,11 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	transition, err := virtualclient.ResyncInnerGroup(info, nil, a.device.key)
+	tree, err := mls.ParseTree(virtualclient.InnerConfig(), &info.Context, response.GetGroupInfo().GetTree())
+	if err != nil {
+		return err
+	}
+	transition, err := virtualclient.ResyncInnerGroup(info, tree, a.device.key)
 	if err != nil {
 		return err
 	}

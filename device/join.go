@@ -31,6 +31,8 @@ func markUnusable(err error) error {
 type joinedState struct {
 	virtualclient.Joined
 	sequence uint64
+	// previousRemoval is the end of the user's previous membership, which the device may have missed.
+	previousRemoval uint64
 	// isResync reports that the user was already a member before sequence.
 	isResync bool
 }
@@ -63,7 +65,7 @@ func (g *group) join(ctx context.Context) error {
 	}
 	g.device.config.Logger.Info("join is unusable", "user", g.device.User(), "group", g.id, "error", err)
 	err = g.update(func(t *transaction) error {
-		if latest := view.getLatestJoin(); t.status != statusLost && latest > t.sequence {
+		if latest := view.getLatestJoin(); t.status != statusLost && latest > 0 && latest >= t.sequence {
 			t.sequence = latest
 			t.dropState(statusLost, 0)
 		}
@@ -93,10 +95,15 @@ func (g *group) downloadJoin(ctx context.Context, view groupView) (*joinedState,
 	if join.GetSequence() < view.sequence || view.status != statusNew && epoch <= view.epoch {
 		return nil, fmt.Errorf("%w: epoch %d is not after epoch %d", errUnusableJoin, epoch, view.epoch)
 	}
+	follow := g.followSibling
 	if join.GetKind() == korvelv1.GetJoinResponse_WELCOME {
-		return g.followWelcome(ctx, join)
+		follow = g.followWelcome
 	}
-	return g.followSibling(ctx, join)
+	joined, err := follow(ctx, join)
+	if err == nil {
+		joined.sequence, joined.previousRemoval = join.Sequence, join.PreviousRemovalSequence
+	}
+	return joined, err
 }
 
 func (g *group) followWelcome(ctx context.Context, join *korvelv1.GetJoinResponse) (*joinedState, error) {
@@ -118,7 +125,7 @@ func (g *group) followWelcome(ctx context.Context, join *korvelv1.GetJoinRespons
 	} else if joined.Group.Epoch() != join.TreeEpoch {
 		return nil, fmt.Errorf("%w: Welcome has epoch %d, expected %d", errUnusableJoin, joined.Group.Epoch(), join.TreeEpoch)
 	}
-	return &joinedState{Joined: *joined, sequence: join.Sequence}, nil
+	return &joinedState{Joined: *joined}, nil
 }
 
 func parseWelcome(data []byte) (*mls.Welcome, error) {
@@ -150,7 +157,7 @@ func (g *group) followSibling(ctx context.Context, join *korvelv1.GetJoinRespons
 		if err != nil {
 			return nil, markUnusable(err)
 		}
-		return &joinedState{Joined: *joined, sequence: join.Sequence}, nil
+		return &joinedState{Joined: *joined}, nil
 	}
 	commit, err := mls.ParseMessage(join.Message)
 	if err != nil {
@@ -161,7 +168,7 @@ func (g *group) followSibling(ctx context.Context, join *korvelv1.GetJoinRespons
 		return nil, markUnusable(err)
 	}
 	joined := virtualclient.Joined{Group: processed.Group, Operation: processed.Operation}
-	return &joinedState{Joined: joined, sequence: join.Sequence, isResync: len(processed.Summary.Updated) > 0}, nil
+	return &joinedState{Joined: joined, isResync: len(processed.Summary.Updated) > 0}, nil
 }
 
 // checkContext refuses the context of another group.
@@ -214,6 +221,8 @@ func (t *transaction) adoptJoin(joined *joinedState) error {
 	}
 	if t.status == statusLost || joined.isResync {
 		t.reportGap(joined.sequence - 1)
+	} else {
+		t.reportGap(min(joined.previousRemoval, joined.sequence-1))
 	}
 	t.sequence = joined.sequence
 	t.enterEpoch(joined.Group, ownLeaf, joined.Operation)
@@ -261,6 +270,7 @@ func (d *Device) CreateGroupWithID(ctx context.Context, id GroupID) error {
 			return err
 		}
 		if _, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_CreateGroup{CreateGroup: request}}); err != nil {
+			d.consumeIfRefused(created.Operation, err)
 			return err
 		}
 		return g.update(func(t *transaction) error { return t.adoptJoin(&joinedState{Joined: *created, sequence: 1}) })

@@ -2,7 +2,6 @@ package device
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"time"
 
@@ -25,9 +24,11 @@ type KeyPackage struct {
 
 // ClaimKeyPackage takes one of user's KeyPackages. A revocation by that user voids it.
 func (d *Device) ClaimKeyPackage(ctx context.Context, user string) (*KeyPackage, error) {
-	request := &korvelv1.ClaimKeyPackageRequest{User: user, ClaimId: make([]byte, 16)}
-	rand.Read(request.ClaimId)
+	request := &korvelv1.ClaimKeyPackageRequest{User: user, ClaimId: generateRandomBytes(16)}
 	response, err := d.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ClaimKeyPackage{ClaimKeyPackage: request}})
+	if hasCode(err, korvelv1.Error_NOT_FOUND) {
+		err = fmt.Errorf("%w: %w", ErrNoKeyPackage, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("claiming a KeyPackage of user %q: %w", user, err)
 	}

@@ -107,13 +107,10 @@ type GroupSecrets struct {
 
 // ExportSecrets returns a copy of the device's secrets that its later operations do not affect.
 func (d *Device) ExportSecrets() (*Secrets, error) {
-	secrets := &Secrets{
-		User: d.User(), DeviceKey: d.PrivateKey(), Keyring: virtualclient.NewKeyring(d.mlsConfig), Config: d.mlsConfig,
-		Groups: map[GroupID]GroupSecrets{},
-	}
+	secrets := &Secrets{User: d.User(), DeviceKey: d.PrivateKey(), Config: d.mlsConfig, Groups: map[GroupID]GroupSecrets{}}
 	d.account.mutex.Lock()
 	secrets.Inner, secrets.AccountSequence = d.account.inner, d.account.stored.Sequence
-	secrets.Keyring.ApplyTransfer(d.keyring.BeginTransfer())
+	secrets.Keyring = d.keyring.Clone()
 	d.account.mutex.Unlock()
 	for _, g := range d.getGroups() {
 		err := g.updateActive(func(t *transaction) (err error) {
@@ -137,9 +134,5 @@ func ReadSecrets(source store.Store) (*Secrets, error) {
 	if err != nil {
 		return nil, err
 	}
-	secrets, err := d.ExportSecrets()
-	if err == nil {
-		secrets.Keyring = d.keyring
-	}
-	return secrets, err
+	return d.ExportSecrets()
 }

@@ -42,7 +42,9 @@ type groupState struct {
 	// pendingCommit saves processing an own commit. It is not stored, because an outer commit can be
 	// processed like a sibling's.
 	pendingCommit *pendingCommit
-	tree          *storedTree
+	// proposed holds the own Update proposals, which may be committed until the epoch ends.
+	proposed []*virtualclient.Operation
+	tree     *storedTree
 }
 
 type pendingCommit struct {
@@ -155,7 +157,8 @@ func (t *transaction) scaleByMembers(delay time.Duration) time.Duration {
 
 // enterEpoch adopts next. ownLeaf is nil if the own leaf did not change.
 func (t *transaction) enterEpoch(next *mls.Group, ownLeaf *mls.LeafNode, operation *virtualclient.Operation) {
-	t.mls, t.proposals, t.pendingCommit = next, nil, nil
+	t.operations = append(t.operations, t.proposed...)
+	t.mls, t.proposals, t.pendingCommit, t.proposed = next, nil, nil, nil
 	t.status, t.epoch, t.repairTime = statusActive, next.Epoch(), 0
 	t.removeSentMessages(func(sent *storepb.SentMessage) bool { return sent.Epoch+korvelv1.MessageEpochWindow < t.epoch })
 	if operation != nil {
@@ -270,7 +273,9 @@ func (t *transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool
 		return errAccountBehind
 	case errors.Is(err, mls.ErrRemoved):
 		t.addEvent(EventRemoved, record, nil)
+		// The epoch stays, because the same commit may add the user again.
 		t.dropState(statusRemoved, 0)
+		return nil
 	case isAnyError(err, virtualclient.ErrUnknownEpoch, virtualclient.ErrGenerationConsumed, mls.ErrMissingProposal):
 		d.config.Logger.Warn("secrets of a commit are unavailable", "group", t.group.id, "sequence", record.Sequence, "error", err)
 		t.dropState(statusLost, 0)

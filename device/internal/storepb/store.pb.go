@@ -51,6 +51,8 @@ type Account struct {
 	OwesEpochs bool `protobuf:"varint,17,opt,name=owes_epochs,json=owesEpochs,proto3" json:"owes_epochs,omitempty"`
 	// When the device first held each derivation epoch, by hexadecimal epoch_id.
 	EpochSeenUnixMs map[string]int64 `protobuf:"bytes,18,rep,name=epoch_seen_unix_ms,json=epochSeenUnixMs,proto3" json:"epoch_seen_unix_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The latest inner commit has no usable credential, so the device must make another.
+	LacksCredential bool `protobuf:"varint,19,opt,name=lacks_credential,json=lacksCredential,proto3" json:"lacks_credential,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -209,6 +211,13 @@ func (x *Account) GetEpochSeenUnixMs() map[string]int64 {
 		return x.EpochSeenUnixMs
 	}
 	return nil
+}
+
+func (x *Account) GetLacksCredential() bool {
+	if x != nil {
+		return x.LacksCredential
+	}
+	return false
 }
 
 // Progress is the part of a group's state that is read at start.
@@ -609,7 +618,7 @@ var File_device_internal_storepb_store_proto protoreflect.FileDescriptor
 
 const file_device_internal_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"#device/internal/storepb/store.proto\x12\x13korvel.device.store\"\x91\x06\n" +
+	"#device/internal/storepb/store.proto\x12\x13korvel.device.store\"\xbc\x06\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1f\n" +
@@ -635,7 +644,8 @@ const file_device_internal_storepb_store_proto_rawDesc = "" +
 	"\fis_displaced\x18\x10 \x01(\bR\visDisplaced\x12\x1f\n" +
 	"\vowes_epochs\x18\x11 \x01(\bR\n" +
 	"owesEpochs\x12^\n" +
-	"\x12epoch_seen_unix_ms\x18\x12 \x03(\v21.korvel.device.store.Account.EpochSeenUnixMsEntryR\x0fepochSeenUnixMs\x1aB\n" +
+	"\x12epoch_seen_unix_ms\x18\x12 \x03(\v21.korvel.device.store.Account.EpochSeenUnixMsEntryR\x0fepochSeenUnixMs\x12)\n" +
+	"\x10lacks_credential\x18\x13 \x01(\bR\x0flacksCredential\x1aB\n" +
 	"\x14EpochSeenUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf6\x01\n" +

@@ -33,6 +33,7 @@ func (m *Account) CloneVT() *Account {
 	r.InnerIsLost = m.InnerIsLost
 	r.IsDisplaced = m.IsDisplaced
 	r.OwesEpochs = m.OwesEpochs
+	r.LacksCredential = m.LacksCredential
 	if rhs := m.DeviceKeySeed; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -276,6 +277,18 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksCredential {
+		i--
+		if m.LacksCredential {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.EpochSeenUnixMs) > 0 {
 		for k := range m.EpochSeenUnixMs {
@@ -832,6 +845,9 @@ func (m *Account) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.LacksCredential {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1590,6 +1606,26 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EpochSeenUnixMs[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksCredential", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksCredential = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
