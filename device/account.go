@@ -53,6 +53,8 @@ type account struct {
 	doneCount uint64
 	// epochsDeadline is until when the device waits for missed epochs after an inner resync.
 	epochsDeadline time.Time
+	// transferSequence is the latest record in which a sibling sent its epochs.
+	transferSequence uint64
 }
 
 func (a *account) call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/credential"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -36,7 +37,7 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 		// A transfer that was sealed in an earlier inner epoch fails here, and is sent again.
 		if transfer, err := c.inner.OpenTransfer(record.Body); err == nil {
 			d.keyring.ApplyTransfer(transfer)
-			c.stored.OwesEpochs, c.epochsDeadline = false, time.Time{}
+			c.stored.OwesEpochs, c.epochsDeadline, c.transferSequence = false, time.Time{}, record.Sequence
 		}
 	}
 	return nil
@@ -60,9 +61,8 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 		// A linked device starts reading before the commit that added it.
 		return nil
 	}
-	isResync := message.Public.Sender.Type == mls.SenderNewMemberCommit
-	if isResync && bytes.Equal(record.DeviceKey, id[:]) {
-		// Resyncing at once would displace the other copy in turn, without end.
+	if bytes.Equal(record.DeviceKey, id[:]) {
+		// Another copy of the store made it. Resyncing at once would displace that copy, without end.
 		c.stored.InnerIsLost, c.stored.IsDisplaced = true, true
 	}
 	if c.stored.InnerIsLost {
@@ -81,7 +81,7 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 		c.stored.InnerIsLost = true
 		return nil
 	}
-	c.stored.OwesEpochs = c.stored.OwesEpochs || isResync
+	c.stored.OwesEpochs = c.stored.OwesEpochs || message.Public.Sender.Type == mls.SenderNewMemberCommit
 	return c.adoptTransition(transition, record)
 }
 
@@ -334,18 +334,17 @@ func (a *account) syncEpochs(ctx context.Context) error {
 	if err := a.sync(ctx); err != nil {
 		return err
 	}
-	if readLocked(a, func() bool { return a.stored.InnerIsLost }) && !a.device.config.DisableRefresh {
-		if err := a.operationMutex.lock(ctx); err != nil {
-			return err
-		}
-		err := a.ensureCredential(ctx)
-		a.operationMutex.unlock()
-		if err != nil {
-			return err
-		}
-	}
-	for {
+	sequence := readLocked(a, func() uint64 { return a.stored.Sequence })
+	for resyncCount := 0; ; {
 		changed := a.changed.getChannel()
+		if readLocked(a, func() bool { return a.stored.InnerIsLost && a.transferSequence <= sequence }) && !a.device.config.DisableRefresh {
+			// Another copy of the store can displace this one again before the epochs arrive.
+			resyncCount++
+			if err := errors.Join(sleep(ctx, computeBackoff(2*resyncCount-1, maxRetryDelay)), a.rejoinInnerGroup(ctx, sequence)); err != nil {
+				return err
+			}
+			continue
+		}
 		select {
 		case <-changed:
 		case <-time.After(time.Until(readLocked(a, func() time.Time { return a.epochsDeadline }))):
@@ -354,4 +353,16 @@ func (a *account) syncEpochs(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// rejoinInnerGroup is ensureCredential, unless a sibling has sent its epochs after sequence.
+func (a *account) rejoinInnerGroup(ctx context.Context, sequence uint64) error {
+	if err := a.operationMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer a.operationMutex.unlock()
+	if readLocked(a, func() bool { return a.transferSequence > sequence }) {
+		return nil
+	}
+	return a.ensureCredential(ctx)
 }

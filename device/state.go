@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -73,11 +74,11 @@ func (d *Device) ListMembers(id GroupID) (users []string, err error) {
 	return users, err
 }
 
-// ComputeStateDigest returns a hash of the account's credential and of every group's epoch
+// ComputeStateDigest returns a hash of the revocation count and of every group's epoch
 // authenticator. Siblings that have converged have equal digests.
 func (d *Device) ComputeStateDigest() ([]byte, error) {
 	digest := sha256.New()
-	digest.Write(readLocked(d.account, func() []byte { return d.account.stored.Credential }))
+	digest.Write(binary.BigEndian.AppendUint64(nil, d.account.revocationCount.Load()))
 	for _, id := range d.ListGroups() {
 		if state, err := d.GetGroup(id); err == nil {
 			digest.Write(slices.Concat(id[:], state.EpochAuthenticator))
