@@ -1,0 +1,2 @@
+// Package e2e tests the SDK against clusters of real node processes.
+package e2e

@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/node"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// waitForMembership waits until the colleague sees the user in all groups, or in none.
+func (s *scenario) waitForMembership(isMember bool) {
+	s.t.Helper()
+	for _, group := range s.groups {
+		s.waitUntil("the membership changes", func() bool {
+			members, err := s.colleague.ListMembers(group)
+			s.requireNoError(err)
+			return slices.Contains(members, s.user) == isMember
+		})
+	}
+}
+
+func TestStaleLeafIsEvictedAndUserRejoins(t *testing.T) {
+	s := newScenario(t, &localcluster.Options{Configure: func(config *node.Config) {
+		config.Service.EvictionDelay = node.Duration{Duration: time.Second}
+	}})
+	phone := s.linkDevice("phone")
+	s.createGroups(4)
+	s.requireNoError(phone.Sync(s.ctx))
+	phone.Disconnect()
+	s.stealLaptop()
+	getStatus := s.revokeAsAdministrator(s.laptop)
+	s.waitUntil("the revocation is done", func() bool {
+		s.verifyDelivery(s.colleague)
+		return getStatus().Done
+	})
+	if status := getStatus(); status.EvictedCount != 4 || status.RefreshedCount != 0 {
+		t.Fatalf("status is %v, expected 4 evicted groups", status)
+	}
+	s.waitForMembership(false)
+	removedFrom := s.groups[3]
+	s.requireSuccess(s.colleague.RemoveMembers(s.ctx, removedFrom, s.user))
+	s.groups = s.groups[:3]
+
+	phone.Connect()
+	s.waitForMembership(true)
+	s.verifyDelivery(s.colleague, phone)
+	s.verifyDelivery(phone, s.colleague)
+	_, err := phone.Send(s.ctx, removedFrom, []byte("text"))
+	s.requireErrorIs(err, device.ErrNotMember)
+}
+
+func TestDeactivationRemovesUserEverywhere(t *testing.T) {
+	s := newScenario(t, nil)
+	s.createGroups(4)
+	ctx, admin := s.dialAdmin()
+	s.requireSuccess(admin.DeactivateAccount(ctx, &korvelv1.DeactivateAccountRequest{User: s.user}))
+	s.waitUntil("the account has no group", func() bool {
+		s.verifyDelivery(s.colleague)
+		account, err := admin.GetAccount(ctx, &korvelv1.GetAccountRequest{User: s.user})
+		s.requireNoError(err)
+		return account.GroupCount == 0
+	})
+	s.waitForMembership(false)
+	_, err := device.Recover(s.ctx, s.BuildConfig(s.user, "replacement"))
+	s.requireErrorIs(err, device.ErrDeactivated)
+}
+
+func TestLeaveAndJoinAgain(t *testing.T) {
+	s := newScenario(t, nil)
+	phone := s.linkDevice("phone")
+	s.createGroups(1)
+	s.waitForEvent(phone, device.EventJoined)
+	s.requireNoError(s.laptop.LeaveGroup(s.ctx, s.groups[0]))
+	s.verifyDelivery(s.colleague)
+	s.waitForEvent(phone, device.EventRemoved)
+	s.requireSuccess(s.colleague.AddMembers(s.ctx, s.groups[0], s.user))
+	probe := s.verifyDelivery(s.colleague, s.laptop)
+	if event := s.waitForEvent(phone, device.EventMessage); string(event.Plaintext) != probe.Text {
+		t.Fatalf("the phone read %q, which was sent while its user was no member", event.Plaintext)
+	}
+}
