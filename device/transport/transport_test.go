@@ -1,0 +1,138 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// fakeNode answers send requests with handleSend's code. Error_INTERNAL closes the stream instead.
+type fakeNode struct {
+	korvelv1.UnimplementedDeliveryServer
+	handleSend func(*korvelv1.SendRequest) korvelv1.Error_Code
+}
+
+func (n fakeNode) Exchange(stream korvelv1.Delivery_ExchangeServer) error {
+	challenge, isAuthenticated := []byte("challenge"), false
+	reply := &korvelv1.ServerFrame{Hello: &korvelv1.Hello{Challenge: challenge}}
+	for stream.Send(reply) == nil {
+		frame, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		reply = &korvelv1.ServerFrame{}
+		for _, request := range frame.Requests {
+			var code korvelv1.Error_Code
+			if body := request.GetAuthenticate(); body != nil {
+				isAuthenticated = ed25519.Verify(body.DeviceKey, korvelv1.BuildAuthenticationMessage(challenge, "kofi"), body.Signature)
+			}
+			if !isAuthenticated {
+				code = korvelv1.Error_UNAUTHENTICATED
+			} else if request.GetSend() != nil {
+				code = n.handleSend(request.GetSend())
+			}
+			response := &korvelv1.Response{Id: request.Id}
+			if code == korvelv1.Error_INTERNAL {
+				return errors.New("injected failure")
+			} else if code != korvelv1.Error_UNSPECIFIED {
+				response.Body = &korvelv1.Response_Error{Error: &korvelv1.Error{Code: code}}
+			}
+			reply.Responses = append(reply.Responses, response)
+		}
+	}
+	return nil
+}
+
+func dialFakeNode(t *testing.T, handleSend func(*korvelv1.SendRequest) korvelv1.Error_Code) *Client {
+	certificates := httptest.NewTLSServer(nil)
+	t.Cleanup(certificates.Close)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(&certificates.TLS.Certificates[0])))
+	korvelv1.RegisterDeliveryServer(server, fakeNode{handleSend: handleSend})
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	client := Dial(Config{Addresses: []string{listener.Addr().String()}, TLS: certificates.Client().Transport.(*http.Transport).TLSClientConfig})
+	t.Cleanup(client.Close)
+	return client
+}
+
+var (
+	testKey     = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	sendRequest = &korvelv1.Request{Body: &korvelv1.Request_Send{Send: &korvelv1.SendRequest{}}}
+)
+
+func TestCallRetriesAndClassifiesTheOutcome(t *testing.T) {
+	type codes = []korvelv1.Error_Code
+	for name, test := range map[string]struct {
+		replies       codes
+		expectedCode  korvelv1.Error_Code
+		expectedRetry bool
+	}{
+		"refusal":               {codes{korvelv1.Error_WRONG_EPOCH}, korvelv1.Error_WRONG_EPOCH, false},
+		"not applied":           {codes{korvelv1.Error_UNAVAILABLE, korvelv1.Error_OVERLOADED, 0}, 0, false},
+		"connection loss":       {codes{korvelv1.Error_INTERNAL, korvelv1.Error_UNAVAILABLE, 0}, 0, true},
+		"revoked after unknown": {codes{korvelv1.Error_OUTCOME_UNKNOWN, korvelv1.Error_DEVICE_REVOKED}, korvelv1.Error_OUTCOME_UNKNOWN, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var attemptCount atomic.Int32
+			var isRetry atomic.Bool
+			client := dialFakeNode(t, func(request *korvelv1.SendRequest) korvelv1.Error_Code {
+				isRetry.Store(request.IsRetry)
+				return test.replies[attemptCount.Add(1)-1]
+			})
+			_, err := client.OpenSession("kofi", testKey, Handler{}).Call(t.Context(), sendRequest)
+			if korvelv1.GetErrorCode(err) != test.expectedCode || isRetry.Load() != test.expectedRetry || int(attemptCount.Load()) != len(test.replies) {
+				t.Fatalf("error %v and is_retry %t after %d attempts, expected %+v", err, isRetry.Load(), attemptCount.Load(), test)
+			}
+		})
+	}
+}
+
+func TestCancelledCallHasUnknownOutcome(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	client := dialFakeNode(t, func(*korvelv1.SendRequest) korvelv1.Error_Code {
+		cancel()
+		return korvelv1.Error_INTERNAL
+	})
+	_, err := client.OpenSession("kofi", testKey, Handler{}).Call(ctx, sendRequest)
+	if korvelv1.GetErrorCode(err) != korvelv1.Error_OUTCOME_UNKNOWN || !errors.Is(err, context.Canceled) {
+		t.Fatalf("error is %v, expected OUTCOME_UNKNOWN and context.Canceled", err)
+	}
+}
+
+func TestRefusedAuthenticationEndsTheSession(t *testing.T) {
+	ended := make(chan error, 1)
+	session := dialFakeNode(t, nil).OpenSession("another user", testKey, Handler{Ended: func(err error) { ended <- err }})
+	cause := <-ended
+	if _, err := session.Call(t.Context(), sendRequest); korvelv1.GetErrorCode(cause) != korvelv1.Error_UNAUTHENTICATED || !errors.Is(err, cause) {
+		t.Fatalf("the session ended with %v and Call returned %v", cause, err)
+	}
+}
+
+func TestPriorityRequestsAreSentFirst(t *testing.T) {
+	conn := &connection{pending: map[uint64]chan *korvelv1.Response{}}
+	for _, hasPriority := range []bool{false, true, false, true} {
+		conn.enqueue(&korvelv1.Request{GroupId: make([]byte, targetFrameBytes/3)}, hasPriority)
+	}
+	var ids []uint64
+	for _, request := range conn.takeBatch() {
+		ids = append(ids, request.Id)
+	}
+	if expected := []uint64{2, 4, 1}; !slices.Equal(ids, expected) {
+		t.Fatalf("the first frame has requests %v, expected %v", ids, expected)
+	}
+}
