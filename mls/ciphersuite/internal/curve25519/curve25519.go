@@ -2,7 +2,7 @@
 //
 // On processors with AVX-512 IFMA it uses its own vectorised scalar
 // multiplications. Elsewhere, with the purego build tag, or with
-// GODEBUG=cpu.avx512ifma=off, it calls CIRCL and the standard library. Both
+// GODEBUG=cpu.avx512f=off, it calls CIRCL and the standard library. Both
 // implementations return the same bytes and accept the same signatures.
 // journal/curve25519.md has the measurements.
 package curve25519

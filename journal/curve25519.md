@@ -1,0 +1,64 @@
+# X25519 and Ed25519 with AVX-512 IFMA
+
+## Problem
+
+Scalar multiplications were about 90% of an HPKE encryption, and `headline.toml` has a calculated
+CPU time of 1.0 s on the sibling's four cores, against a goal of 2 s. They also dominate commit
+admission and the simulator's background devices.
+
+## Measurements
+
+One core of a shared AMD EPYC (Zen 4) under heavy load from other processes, Go 1.26. Microseconds,
+range of three alternating runs. `go test -bench . ./mls/ciphersuite/...` repeats the rows of the
+code that remains, and `GODEBUG=cpu.avx512f=off` selects the fallback.
+
+| Operation | Standard library | CIRCL | edwards25519 | IFMA |
+|---|---|---|---|---|
+| Shared secret, 1 | 53-61 | 38-46 | | 19-20 |
+| Shared secrets, 8 | | 304-369 | | 53-63 |
+| Public key, 1 | | 25-33 | 22-23 | 11-13 |
+| Public keys, 8 | | 207-257 | | 18-22 |
+| Sign 400 bytes | 28-29 | 28-30 | | 12-15 |
+| Verify 400 bytes | 62-66 | 63-72 | | 23-30 |
+
+The gain of this change alone, in package `mls` with 100 members:
+
+| Operation | Fallback | IFMA |
+|---|---|---|
+| Create a commit, full tree | 827-1,113 | 246-283 |
+| Create a commit, blank interior | 7,121-8,886 | 1,413-1,729 |
+| Process a commit, full tree | 230-330 | 119-144 |
+| Admit a commit, full tree | 230-342 | 104-105 |
+
+Phones and most laptops have no IFMA and get the fallback column.
+
+## Design
+
+The first plan was only an eight-lane ladder for batches. But decryption and verification come one
+at a time, and there are far more of them than commits created. So there are two layouts on the same
+field macros: eight independent computations in 512-bit registers, and the four coordinates of one
+computation in 256-bit registers. A fixed-base multiplication of fewer than eight scalars spreads
+its 64 table windows over the idle lanes: 4-6 µs for one, 12-14 µs for eight, before the inversion.
+
+The kernels are assembler macros. avo was not tried: it would add a dependency and thousands of
+generated lines, and five fixed register banks need no register allocator.
+
+## Roofline
+
+A ladder step is 5 products and 4 squares, 370 IFMA instructions, so 94,000 for a ladder. With the
+additions, carries and reductions it is about 800 vector instructions a step. Assuming two 512-bit
+instructions a cycle at 3 GHz gives 34 µs, against 48 µs measured without the inversion. A batch
+encryption costs 13-14 µs for each recipient on one core. That recipient's 82 bytes take 13 µs at
+50 Mbit/s, so with four cores the upload is now the limit.
+
+## Tried or estimated, and not kept
+
+| Option | Result |
+|---|---|
+| The eight-lane ladder for every batch | 52 µs for two points. Two packed ladders with one shared inversion take 29-31 µs, so up to three points use those. |
+| CIRCL's Ed25519 as the fallback | No faster than the standard library. |
+| edwards25519 for fallback public keys | About 3 µs faster than CIRCL, 5% of an encryption. The fallback stays one library call. |
+| safegcd inversion | Its 590 division steps alone measure 1.9 µs, against 4.5-5.8 µs for the whole exponentiation. That is at most 10% of a small commit, for more constant-time code to review. Not built. |
+| One inversion across several vectors | By calculation 9% of a batch of 64. A zero in one lane would corrupt that lane in the other vectors. Not built. |
+| Signed 5-bit windows in the table | By calculation 52 additions instead of 64, 0.3 µs for each key. Not built. |
+| Batch verification | It accepts different signatures than single verification unless both use the cofactor, and a node and a device that disagree would split a group. Not built. |
