@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"time"
@@ -59,12 +58,9 @@ func newAdminError(exitCode int, format string, arguments ...any) error {
 
 // adminSession is the state of one korvel admin command.
 type adminSession struct {
-	profilePath string
-	useJSON     bool
-
-	output, errorOutput io.Writer
-	token               string
-	client              korvelv1.AdminClient
+	clientSession
+	token  string
+	client korvelv1.AdminClient
 }
 
 func newAdminCommand() *cobra.Command {
@@ -80,9 +76,7 @@ Exit codes: 0 success, 1 other failure, 2 invalid input, 3 sign-in refused, 4 no
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return adminError{err, adminExitInvalid} })
-	flags := command.PersistentFlags()
-	flags.StringVar(&s.profilePath, "profile", os.Getenv(profile.EnvironmentVariable), "client profile of the cluster (default: $"+profile.EnvironmentVariable+")")
-	flags.BoolVar(&s.useJSON, "json", false, "print one JSON object per line")
+	s.addClientFlags(command)
 	command.AddCommand(s.newLoginCommand(), s.newUsersCommand(), s.newDevicesCommand(), s.newRevokeCommand(), s.newStatusCommand(),
 		s.newDeactivateCommand(), s.newAuditCommand(), s.newHealthCommand())
 	return command
@@ -100,11 +94,7 @@ func checkAdminArguments(check cobra.PositionalArgs) cobra.PositionalArgs {
 // newSubcommand returns a command that signs in and connects before it calls run.
 func (s *adminSession) newSubcommand(use, short string, check cobra.PositionalArgs, run func(ctx context.Context, arguments []string) error) *cobra.Command {
 	return &cobra.Command{Use: use, Short: short, Args: checkAdminArguments(check), RunE: func(command *cobra.Command, arguments []string) error {
-		s.output, s.errorOutput = command.OutOrStdout(), command.ErrOrStderr()
-		if s.profilePath == "" {
-			return newAdminError(adminExitInvalid, "set --profile or %s to the cluster's %s", profile.EnvironmentVariable, profile.FileName)
-		}
-		cluster, err := profile.Load(s.profilePath)
+		cluster, err := s.loadProfile(command)
 		if err != nil {
 			return adminError{err, adminExitInvalid}
 		}
@@ -126,24 +116,6 @@ func (s *adminSession) fetchToken(command *cobra.Command, cluster profile.Profil
 		return token, nil
 	}
 	return newProfileSignIn(cluster, signin.DevelopmentAdministrator, s.errorOutput)(command.Context(), rand.Text())
-}
-
-// newProfileSignIn returns the sign-in function of a cluster. It prints the URL to open on prompt.
-// Only the development issuer is told the user.
-func newProfileSignIn(cluster profile.Profile, user string, prompt io.Writer) func(ctx context.Context, nonce string) (string, error) {
-	if cluster.IsDevelopment {
-		return func(ctx context.Context, nonce string) (string, error) {
-			return signin.FetchDevelopmentToken(ctx, cluster.IssuerURL, user, nonce)
-		}
-	}
-	return signin.BrowserFlow{
-		IssuerURL: cluster.IssuerURL, ClientID: cluster.ClientID,
-		ClientSecret: os.Getenv("KORVEL_CLIENT_SECRET"), RedirectAddress: os.Getenv("KORVEL_REDIRECT_ADDRESS"),
-		OpenURL: func(url string) error {
-			_, err := fmt.Fprintf(prompt, "Open this URL in a browser on this machine to sign in:\n%s\n", url)
-			return err
-		},
-	}.FetchToken
 }
 
 // dialAdmin returns a connection that spreads its calls over the reachable nodes.

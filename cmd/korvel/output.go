@@ -14,17 +14,17 @@ import (
 )
 
 // printResult prints message with --json, and otherwise rows as a table.
-func (s *adminSession) printResult(message proto.Message, rows [][]any) error {
+func (s *clientSession) printResult(message proto.Message, rows [][]any) error {
 	if s.useJSON {
 		return s.printJSON(convertProtoMessage(message))
 	}
 	return s.printTable(rows)
 }
 
-func (s *adminSession) printJSON(value any) error { return json.NewEncoder(s.output).Encode(value) }
+func (s *clientSession) printJSON(value any) error { return json.NewEncoder(s.output).Encode(value) }
 
 // printTable quotes each cell that holds a character which a terminal would not show as text.
-func (s *adminSession) printTable(rows [][]any) error {
+func (s *clientSession) printTable(rows [][]any) error {
 	table := tabwriter.NewWriter(s.output, 0, 0, 2, ' ', 0)
 	for _, row := range rows {
 		cells := make([]string, len(row))
