@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newDevCommand(),
 		newDemoCommand(),
+		newDeviceCommand(),
 		newAdminCommand(),
 	)
 	return root

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"korvel.example/korvel/device"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+func (s *deviceSession) newAccountCommands() []*cobra.Command {
+	return []*cobra.Command{
+		s.newCommand("enrol USER NAME", "Create an account with this device as its first", cobra.ExactArgs(2), s.startWith(device.Enrol)),
+		s.newCommand("link USER NAME", "Print a link code and wait until a sibling approves it", cobra.ExactArgs(2), s.startWith(s.linkDevice)),
+		s.newCommand("recover USER NAME", "Revoke every earlier device and rejoin all groups", cobra.ExactArgs(2), s.recoverAccount),
+		s.newCommand("approve CODE", "Add the device that shows CODE", cobra.ExactArgs(1), s.withDevice(s.approveLink)),
+		s.newCommand("list", "List the account's devices", cobra.NoArgs, s.withDevice(s.listDevices)),
+		s.newCommand("revoke DEVICE", "Revoke a device, by name or ID, and refresh every group", cobra.ExactArgs(1), s.withTarget(s.revokeDevice)),
+		s.newCommand("status DEVICE", "Show a revocation and its pending groups", cobra.ExactArgs(1), s.withTarget(s.showRevocation)),
+		s.newCommand("sync", "Catch up, finish pending revocations and print the state digest", cobra.NoArgs, s.withDevice(s.syncDevice)),
+	}
+}
+
+func (s *deviceSession) startWith(start func(context.Context, device.Config) (*device.Device, error)) deviceAction {
+	return func(ctx context.Context, arguments []string) (err error) {
+		s.config.User, s.config.Name = arguments[0], arguments[1]
+		if s.device, err = start(ctx, s.config); err != nil {
+			return err
+		}
+		return s.printRecord("device", s.device.ID().String())
+	}
+}
+
+// withTarget resolves the first argument to one of the account's devices.
+func (s *deviceSession) withTarget(run func(context.Context, device.ID) error) deviceAction {
+	return s.withDevice(func(ctx context.Context, arguments []string) error {
+		devices, err := s.device.ListDevices(ctx)
+		if err != nil {
+			return err
+		}
+		key, err := selectDeviceKey(devices, arguments[0])
+		if err != nil {
+			return err
+		}
+		return run(ctx, device.ID(key))
+	})
+}
+
+func (s *deviceSession) linkDevice(ctx context.Context, config device.Config) (*device.Device, error) {
+	link, err := device.BeginLink(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintln(s.errorOutput, `On another of your devices, run "korvel device approve" with this code:`)
+	if err := s.printRecord("code", link.Code()); err != nil {
+		link.Close()
+		return nil, err
+	}
+	return link.Wait(ctx)
+}
+
+func (s *deviceSession) recoverAccount(ctx context.Context, arguments []string) error {
+	if err := s.startWith(device.Recover)(ctx, arguments); err != nil {
+		return err
+	}
+	return s.finishRevocations(ctx)
+}
+
+func (s *deviceSession) approveLink(ctx context.Context, arguments []string) error {
+	id, err := s.device.ApproveLink(ctx, arguments[0])
+	if err != nil {
+		return err
+	}
+	return s.printRecord("device", id.String())
+}
+
+func (s *deviceSession) listDevices(ctx context.Context, _ []string) error {
+	devices, err := s.device.ListDevices(ctx)
+	if err != nil {
+		return err
+	}
+	for _, entry := range devices {
+		if err := s.printResult(entry, [][]any{{abbreviateDeviceKey(entry.Key), formatEnumValue(entry.State), entry.Name}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *deviceSession) revokeDevice(ctx context.Context, target device.ID) error {
+	status, err := s.device.Revoke(ctx, target)
+	if err == nil && target != s.device.ID() {
+		status, err = s.device.WatchRevocation(ctx, target, func(status *korvelv1.RevocationStatus) {
+			fmt.Fprintf(s.errorOutput, "%d groups pending\n", status.PendingCount)
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return s.printRevocation(status)
+}
+
+func (s *deviceSession) showRevocation(ctx context.Context, target device.ID) error {
+	status, err := s.device.GetRevocation(ctx, target)
+	if err != nil {
+		return err
+	}
+	return s.printRevocation(status)
+}
+
+func (s *deviceSession) printRevocation(status *korvelv1.RevocationStatus) error {
+	rows := [][]any{
+		{"locked out", status.Acknowledged}, {"done", status.Done},
+		{"refreshed", status.RefreshedCount}, {"evicted", status.EvictedCount}, {"pending", status.PendingCount},
+	}
+	for _, group := range status.Pending {
+		rows = append(rows, []any{fmt.Sprintf("%x", group.GroupId), formatEnumValue(group.Reason)})
+	}
+	return s.printResult(status, rows)
+}
+
+// finishRevocations keeps the device online until each of the account's revocations is done.
+func (s *deviceSession) finishRevocations(ctx context.Context) error {
+	devices, err := s.device.ListDevices(ctx)
+	for _, entry := range devices {
+		if err == nil && entry.State == korvelv1.Device_REVOKED {
+			_, err = s.device.WatchRevocation(ctx, device.ID(entry.Key), nil)
+		}
+	}
+	return err
+}
+
+func (s *deviceSession) syncDevice(ctx context.Context, _ []string) error {
+	if err := s.finishRevocations(ctx); err != nil {
+		return err
+	}
+	if err := s.device.Sync(ctx); err != nil {
+		return err
+	}
+	digest, err := s.device.ComputeStateDigest()
+	if err != nil {
+		return err
+	}
+	return s.printRecord("digest", fmt.Sprintf("%x", digest))
+}

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"korvel.example/korvel/device"
+)
+
+type groupAction func(ctx context.Context, group device.GroupID, arguments []string) error
+
+func (s *deviceSession) newGroupCommands() []*cobra.Command {
+	return []*cobra.Command{
+		s.newCommand("create [USER...]", "Create a group and print its ID", cobra.ArbitraryArgs, s.withDevice(s.createGroup)),
+		s.newCommand("groups", "List each group's ID, epoch and members", cobra.NoArgs, s.withDevice(s.listGroups)),
+		s.newCommand("add GROUP USER...", "Add members", cobra.MinimumNArgs(2),
+			s.withGroup(func(ctx context.Context, group device.GroupID, users []string) error {
+				return s.printPosition(s.device.AddMembers(ctx, group, users...))
+			})),
+		s.newCommand("remove GROUP USER...", "Remove members", cobra.MinimumNArgs(2),
+			s.withGroup(func(ctx context.Context, group device.GroupID, users []string) error {
+				return s.printPosition(s.device.RemoveMembers(ctx, group, users...))
+			})),
+		s.newCommand("leave GROUP", "Leave a group", cobra.ExactArgs(1),
+			s.withGroup(func(ctx context.Context, group device.GroupID, _ []string) error {
+				return s.device.LeaveGroup(ctx, group)
+			})),
+		s.newCommand("send GROUP TEXT", "Send a message", cobra.ExactArgs(2),
+			s.withGroup(func(ctx context.Context, group device.GroupID, text []string) error {
+				return s.printPosition(s.device.Send(ctx, group, []byte(text[0])))
+			})),
+		s.newCommand("receive", "Print the unread events", cobra.NoArgs, s.withDevice(s.printUnreadEvents)),
+		s.newCommand("listen", "Stay online and print events until interrupted", cobra.NoArgs, s.withDevice(s.printEvents)),
+	}
+}
+
+// withGroup parses the first argument as a group ID and syncs that group.
+func (s *deviceSession) withGroup(run groupAction) deviceAction {
+	return s.withDevice(func(ctx context.Context, arguments []string) error {
+		group, err := device.ParseGroupID(arguments[0])
+		if err != nil {
+			return err
+		}
+		if err := s.device.SyncGroup(ctx, group); err != nil {
+			return err
+		}
+		return run(ctx, group, arguments[1:])
+	})
+}
+
+func (s *deviceSession) printPosition(position device.Position, err error) error {
+	if err != nil || !s.useJSON {
+		return err
+	}
+	return s.printRecord("sequence", position.Sequence, "epoch", position.Epoch)
+}
+
+func (s *deviceSession) createGroup(ctx context.Context, users []string) error {
+	// Claiming first means that a misspelled user leaves no empty group.
+	var change device.Change
+	for _, user := range users {
+		keyPackage, err := s.device.ClaimKeyPackage(ctx, user)
+		if err != nil {
+			return err
+		}
+		change.Add = append(change.Add, keyPackage)
+	}
+	group, err := s.device.CreateGroup(ctx)
+	if err != nil {
+		return err
+	}
+	if len(users) > 0 {
+		_, err = s.device.Commit(ctx, group, change)
+	}
+	return errors.Join(err, s.printRecord("group", group))
+}
+
+func (s *deviceSession) listGroups(ctx context.Context, _ []string) error {
+	if err := s.device.Sync(ctx); err != nil {
+		return err
+	}
+	for _, group := range s.device.ListGroups() {
+		state, stateError := s.device.GetGroup(group)
+		members, membersError := s.device.ListMembers(group)
+		if err := errors.Join(stateError, membersError); err != nil {
+			return err
+		}
+		if err := s.printRecord("group", group, "epoch", state.Epoch, "members", members); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *deviceSession) printUnreadEvents(ctx context.Context, _ []string) error {
+	if err := s.device.Sync(ctx); err != nil {
+		return err
+	}
+	// With a cancelled context, Receive returns stored events and never waits.
+	ctx, cancel := context.WithCancel(ctx)
+	cancel()
+	return s.printEvents(ctx, nil)
+}
+
+func (s *deviceSession) printEvents(ctx context.Context, _ []string) error {
+	for {
+		event, err := s.device.Receive(ctx)
+		if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		fields := []any{"group", event.Group, "sequence", event.Sequence, "kind", event.Kind.String(), "sender", event.Sender}
+		switch event.Kind {
+		case device.EventMessage:
+			fields = append(fields, "text", string(event.Plaintext))
+		case device.EventGap:
+			fields = append(fields, "last_sequence", event.LastSequence)
+		}
+		if err := s.printRecord(fields...); err != nil {
+			return err
+		}
+		if err := s.device.Acknowledge(event); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/localcluster"
+)
+
+func TestDeviceCommands(t *testing.T) {
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cluster.Close()
+	directory := t.TempDir()
+	executeCommand := func(output io.Writer, name string, arguments ...string) error {
+		root := newRootCommand()
+		root.SetOut(output)
+		root.SetErr(io.Discard)
+		root.SetArgs(append([]string{"device", "--profile", cluster.ProfilePath(), "--timeout", "2m",
+			"--key-file", filepath.Join(directory, "key"), "--store", filepath.Join(directory, name)}, arguments...))
+		return root.ExecuteContext(t.Context())
+	}
+	runCommand := func(name string, arguments ...string) string {
+		t.Helper()
+		var output bytes.Buffer
+		if err := executeCommand(&output, name, arguments...); err != nil {
+			t.Fatalf("%s %v: %v", name, arguments, err)
+		}
+		return strings.TrimSpace(output.String())
+	}
+	requireSubstring := func(output, expected string) {
+		t.Helper()
+		if !strings.Contains(output, expected) {
+			t.Fatalf("output %q does not contain %q", output, expected)
+		}
+	}
+
+	runCommand("laptop", "enrol", "kofi", "laptop")
+	runCommand("ama", "enrol", "ama", "desktop")
+	group := runCommand("ama", "create", "kofi")
+
+	reader, writer := io.Pipe()
+	go func() { writer.CloseWithError(executeCommand(writer, "phone", "link", "kofi", "phone", "--json")) }()
+	var link struct{ Code string }
+	if err := json.NewDecoder(reader).Decode(&link); err != nil {
+		t.Fatal(err)
+	}
+	phoneID := runCommand("laptop", "approve", link.Code)
+	linkOutput, err := io.ReadAll(reader)
+	if err != nil {
+		t.Fatal(err)
+	}
+	requireSubstring(string(linkOutput), phoneID)
+
+	runCommand("ama", "send", group, "clear \x1b[2J")
+	requireSubstring(runCommand("phone", "receive"), `"clear \x1b[2J"`)
+	if output := runCommand("phone", "receive"); output != "" {
+		t.Fatalf("a second receive printed %q", output)
+	}
+
+	requireSubstring(runCommand("phone", "revoke", "laptop", "--json"), `"done":true`)
+	requireSubstring(runCommand("phone", "status", "laptop", "--json"), `"refreshed_count":1`)
+	requireSubstring(runCommand("phone", "list"), "revoked  laptop")
+	if err := executeCommand(io.Discard, "laptop", "send", group, "text"); !errors.Is(err, device.ErrRevoked) {
+		t.Fatalf("the revoked laptop's send returned %v", err)
+	}
+
+	runCommand("replacement", "recover", "kofi", "replacement")
+	runCommand("replacement", "send", group, "recovered")
+	requireSubstring(runCommand("ama", "receive", "--json"), `"text":"recovered"`)
+	runCommand("ama", "remove", group, "kofi")
+	requireSubstring(runCommand("ama", "groups", "--json"), `"members":["ama"]`)
+}

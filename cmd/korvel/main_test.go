@@ -1,0 +1,12 @@
+package main
+
+import (
+	"testing"
+
+	"korvel.example/korvel/internal/localcluster"
+)
+
+func TestMain(m *testing.M) {
+	localcluster.RunNodeIfRequested()
+	m.Run()
+}
