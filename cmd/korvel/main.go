@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newNodeCommand(),
 		newDevCommand(),
+		newMembershipCommand(),
 		newDemoCommand(),
 		newDeviceCommand(),
 		newAdminCommand(),

@@ -25,8 +25,8 @@ const (
 
 var clockOrigin = time.Now()
 
-// readClock returns the monotonic time.
-func readClock() time.Duration { return time.Since(clockOrigin) }
+// readClock returns the monotonic time. Its offset puts the zero value in the distant past.
+func readClock() time.Duration { return time.Since(clockOrigin) + 1<<62 }
 
 // lease is this gateway's permission to serve the devices of one account shard.
 //

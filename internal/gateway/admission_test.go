@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+var smallLimits = Limits{MaxRequestBytes: 512 * requestOverheadBytes}
+
+// sendUntilRefused sends to the groups that selectGroup returns, whose shards must not reply.
+func (s *testSession) sendUntilRefused(selectGroup func() groupID) *korvelv1.Error {
+	for {
+		id := s.sendRequest(buildSend(selectGroup(), 1))
+		synctest.Wait()
+		s.mutex.Lock()
+		response := s.responses[id]
+		s.mutex.Unlock()
+		if response != nil {
+			return s.expectResponseCode(id, korvelv1.Error_OVERLOADED)
+		}
+	}
+}
+
+func newGroupGenerator() func() groupID {
+	index := 100
+	return func() groupID {
+		index++
+		return buildGroupID(index)
+	}
+}
+
+func TestOneSessionOrGroupCannotStarveOthers(t *testing.T) {
+	for scope, selectGroup := range map[string]func() groupID{"session": newGroupGenerator(), "group": func() groupID { return testGroup }} {
+		runWithGateway(t, smallLimits, func(t *testing.T, b *backend, g *Gateway) {
+			client := connectClient(t, g)
+			heavy, light := client.openSession("heavy"), client.openSession("light")
+			b.holdReplies(servicepb.MethodDeviceRequest)
+			if refusal := heavy.sendUntilRefused(selectGroup); !strings.Contains(refusal.Message, scope) || refusal.RetryAfterMs == 0 {
+				t.Errorf("the refusal is %v, expected the limit of a %s and a retry delay", refusal, scope)
+			}
+			b.interceptReply.Store(nil)
+			light.expectCode(buildSend(buildGroupID(2), 1), codeSuccess)
+		})
+	}
+}
+
+func TestRevocationAndRefreshPassSaturatedNode(t *testing.T) {
+	runWithGateway(t, smallLimits, func(t *testing.T, b *backend, g *Gateway) {
+		client, selectGroup := connectClient(t, g), newGroupGenerator()
+		var sessions []*testSession
+		for index := range 60 {
+			sessions = append(sessions, client.openSession(fmt.Sprint("user", index)))
+		}
+		phone := client.openSession("kofi")
+		b.holdReplies(servicepb.MethodDeviceRequest)
+		for _, s := range sessions {
+			s.sendUntilRefused(selectGroup)
+		}
+		b.interceptReply.Store(nil)
+		phone.expectCode(buildCommit(testGroup, 1), korvelv1.Error_OVERLOADED)
+		reconnecting := client.newSession("reconnecting")
+		reconnecting.expectCode(reconnecting.buildAuthentication(), korvelv1.Error_OVERLOADED)
+		phone.expectCode(buildPing(), codeSuccess)
+		phone.expectCode(&korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{}}}, codeSuccess)
+
+		publishStatus := func(isDone bool) {
+			update := &korvelv1.AccountUpdate{Revocations: []*korvelv1.RevocationStatus{{Done: isDone}}}
+			b.publisher.PublishAccountUpdate(servicepb.LocateAccount(testLayout, "kofi"), "kofi", update)
+			synctest.Wait()
+		}
+		publishStatus(false)
+		phone.expectCode(buildCommit(testGroup, 1), codeSuccess)
+		phone.expectCode(buildSend(testGroup, 1), korvelv1.Error_OVERLOADED)
+		publishStatus(true)
+		phone.expectCode(buildCommit(testGroup, 1), korvelv1.Error_OVERLOADED)
+	})
+}
+
+func TestDefaultLimitsAdmitRefreshOfLargeAccount(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		const groupCount = 3000
+		s := connectClient(t, g).openSession("kofi")
+		b.holdReplies(servicepb.MethodDeviceRequest)
+		for index := range groupCount {
+			s.sendRequest(buildCommit(buildGroupID(index), 4<<10))
+		}
+		if synctest.Wait(); len(b.listServed()) != groupCount {
+			t.Fatalf("%d commits are in flight, expected %d", len(b.listServed()), groupCount)
+		}
+	})
+}
+
+func TestConnectionAndSessionLimits(t *testing.T) {
+	runWithGateway(t, Limits{MaxConnections: 1, MaxSessions: maxSessionsPerDevice + 1}, func(t *testing.T, _ *backend, g *Gateway) {
+		client := connectClient(t, g)
+		if err := g.ServeStream(nil); korvelv1.GetErrorCode(err) != korvelv1.Error_OVERLOADED {
+			t.Errorf("the second connection got %v, expected OVERLOADED", err)
+		}
+		first := client.openSession("kofi")
+		for range maxSessionsPerDevice - 1 {
+			client.newSession("kofi").expectCode(first.buildAuthentication(), codeSuccess)
+		}
+		client.newSession("kofi").expectCode(first.buildAuthentication(), korvelv1.Error_OVERLOADED)
+		client.openSession("ama")
+		last := client.newSession("yaw")
+		last.expectCode(last.buildAuthentication(), korvelv1.Error_OVERLOADED)
+		first.expectCode(&korvelv1.Request{Body: &korvelv1.Request_CloseSession{CloseSession: &korvelv1.CloseSessionRequest{}}}, codeSuccess)
+		last.expectCode(last.buildAuthentication(), codeSuccess)
+	})
+}

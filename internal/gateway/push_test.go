@@ -1,0 +1,203 @@
+package gateway
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+)
+
+func (s *testSession) expectPushes(head uint64, sequences ...uint64) {
+	s.t.Helper()
+	time.Sleep(2 * streamPollInterval)
+	if pushes := s.getPushes(); pushes.head != head || !slices.Equal(pushes.sequences, sequences) {
+		s.t.Fatalf("%s has head %d and records %v, expected %d and %v", s.user, pushes.head, pushes.sequences, head, sequences)
+	}
+}
+
+func TestOnlyMembersReceiveRecords(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		b.appendRecord(testGroup, nil, []string{"member", "removed"}, nil)
+		client := connectClient(t, g)
+		member, removed, outsider := client.openSession("member", testGroup), client.openSession("removed", testGroup), client.openSession("outsider", testGroup)
+		member.expectCode(buildSubscribe(testGroup), codeSuccess)
+		b.appendRecord(testGroup, nil, nil, []string{"removed"})
+		b.appendRecord(testGroup, nil, nil, nil)
+		b.appendRecord(testGroup, make([]byte, maxPushedRecordBytes), nil, nil)
+		member.expectPushes(4, 2, 3)
+		removed.expectPushes(2, 2)
+		outsider.expectPushes(0)
+		client.openSession("removed", testGroup).expectPushes(2)
+	})
+}
+
+func TestLostRemovalIsDetected(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		b.appendRecord(testGroup, nil, []string{"member", "removed"}, nil)
+		client := connectClient(t, g)
+		member, removed := client.openSession("member", testGroup), client.openSession("removed", testGroup)
+		b.interceptPush.Store(new(func(func()) {}))
+		b.appendRecord(testGroup, nil, nil, []string{"removed"})
+		b.interceptPush.Store(nil)
+		b.appendRecord(testGroup, nil, nil, nil)
+		member.expectPushes(3)
+		removed.expectPushes(2)
+
+		b.interceptPush.Store(new(func(func()) {}))
+		b.appendRecord(testGroup, nil, nil, nil) // no later record exposes this loss
+		b.interceptPush.Store(nil)
+		member.expectPushes(4)
+	})
+}
+
+func TestRemovalOvertakesReadAccess(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		b.appendRecord(testGroup, nil, []string{"member", "removed"}, nil)
+		client := connectClient(t, g)
+		member, removed := client.openSession("member", testGroup), client.openSession("removed")
+		held := b.holdReplies(servicepb.MethodGetHeads)
+		id := removed.sendRequest(buildSubscribe(testGroup))
+		sendOldAccess := <-held
+		b.interceptReply.Store(nil)
+		b.appendRecord(testGroup, nil, nil, []string{"removed"})
+		synctest.Wait()
+		sendOldAccess()
+		removed.expectResponseCode(id, codeSuccess)
+		b.appendRecord(testGroup, nil, nil, nil)
+		member.expectPushes(3, 2, 3)
+		removed.expectPushes(2)
+	})
+}
+
+func TestSubscriptionsSurviveLeaderChange(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
+		s := connectClient(t, g).openSession("kofi", testGroup)
+		for _, id := range testLayout.ListShards(shard.KindAccount, shard.KindGroup) {
+			b.ChangeLeader(id)
+		}
+		waitUntil(t, "the account's head is pushed", func() bool { return s.getPushes().accountUpdateCount > 0 })
+		time.Sleep(streamPollInterval)
+		b.appendRecord(testGroup, nil, nil, nil)
+		s.expectPushes(2, 2)
+	})
+}
+
+func TestSlowReaderGetsNotification(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		const recordCount, recordBytes = 500, 32 << 10
+		b.appendRecord(testGroup, nil, []string{"slow", "fast"}, nil)
+		slow, fast := connectClient(t, g).openSession("slow", testGroup), connectClient(t, g).openSession("fast", testGroup)
+		slow.pauseReading()
+		for range recordCount {
+			b.appendRecord(testGroup, make([]byte, recordBytes), nil, nil)
+			time.Sleep(10 * time.Millisecond)
+		}
+		if queued := g.outputBytes.Load(); queued > pushBacklogBytes+2*recordBytes || len(fast.getPushes().sequences) != recordCount {
+			t.Fatalf("%d bytes are queued and the fast reader has %d records", queued, len(fast.getPushes().sequences))
+		}
+		slow.resumeReading()
+		waitUntil(t, "the slow reader knows the head", func() bool { return slow.getPushes().head == recordCount+1 })
+	})
+}
+
+func TestDisconnectReleasesAllState(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
+		s := connectClient(t, g).openSession("kofi", testGroup, buildGroupID(2))
+		if !b.publisher.IsOnline(servicepb.LocateAccount(testLayout, "kofi"), "kofi") {
+			t.Fatal("IsOnline is false for a user with a session")
+		}
+		s.disconnect()
+		time.Sleep(2 * streamPollInterval)
+		for _, id := range testLayout.ListShards(shard.KindAccount, shard.KindGroup) {
+			service := b.publisher.lockService(id)
+			if len(service.topics) > 0 {
+				t.Errorf("shard %s still has %d topics", id, len(service.topics))
+			}
+			service.mutex.Unlock()
+		}
+		if counters := [...]int64{g.connectionCount.Load(), g.sessionCount.Load(), g.outputBytes.Load(), g.admission.node.Load()}; counters != [4]int64{} {
+			t.Errorf("connections, sessions, output bytes and request bytes are %v, expected zeros", counters)
+		}
+	})
+}
+
+// Pushes are lost and reordered, replies are late and leaders change, while members come and go.
+func TestPushUnderRandomFaults(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+				injectRandomFaults(b, seed)
+				checkRandomHistory(t, b, connectClient(t, g), rand.New(rand.NewPCG(seed, 2)))
+			})
+		})
+	}
+}
+
+func injectRandomFaults(b *backend, seed uint64) {
+	var mutex sync.Mutex
+	random := rand.New(rand.NewPCG(seed, 1))
+	drawDelay := func() time.Duration {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return time.Duration(random.IntN(20)) * time.Millisecond
+	}
+	b.interceptReply.Store(new(func(_ shard.Request, send func()) { time.AfterFunc(drawDelay(), send) }))
+	b.interceptPush.Store(new(func(send func()) {
+		if delay := drawDelay(); delay < 18*time.Millisecond {
+			send()
+		} else if delay < 19*time.Millisecond {
+			time.AfterFunc(drawDelay(), send)
+		}
+	}))
+}
+
+func checkRandomHistory(t *testing.T, b *backend, client *testClient, random *rand.Rand) {
+	var sessions []*testSession
+	for index := range 4 {
+		sessions = append(sessions, client.openSession(fmt.Sprint("user", index)))
+	}
+	isMember, readable := map[*testSession]bool{}, map[*testSession][]uint64{}
+	for range 300 {
+		var added, removed []string
+		subject, action := sessions[random.IntN(len(sessions))], random.IntN(50)
+		switch {
+		case action == 0:
+			b.ChangeLeader(servicepb.LocateGroup(testLayout, testGroup[:]))
+		case action < 12 && isMember[subject]:
+			removed = []string{subject.user}
+		case action < 12:
+			added, isMember[subject] = []string{subject.user}, true
+		}
+		sequence := b.appendRecord(testGroup, nil, added, removed)
+		for s := range isMember {
+			readable[s] = append(readable[s], sequence)
+		}
+		if removed != nil {
+			delete(isMember, subject)
+		}
+		if added != nil || action > 45 {
+			subject.sendRequest(buildSubscribe(testGroup))
+		}
+		time.Sleep(time.Duration(random.IntN(8)) * time.Millisecond)
+	}
+	time.Sleep(10 * streamPollInterval)
+	for s, sequences := range readable {
+		pushes := s.getPushes()
+		if expected := slices.Max(sequences); pushes.head != expected {
+			t.Errorf("%s has head %d, expected %d", s.user, pushes.head, expected)
+		}
+		for index, sequence := range pushes.sequences {
+			if !slices.Contains(sequences, sequence) || index > 0 && sequence <= pushes.sequences[index-1] {
+				t.Errorf("%s received record %d out of order or outside its memberships", s.user, sequence)
+			}
+		}
+	}
+}
