@@ -171,6 +171,7 @@ func (t *Tree) readStoredIndex() error {
 	entries := make([]indexEntry, len(d.input)/8)
 	for i := range entries {
 		entries[i] = indexEntry(d.readUint64())
+		d.requireField(entries[i].field() < indexedFieldCount && (i == 0 || entries[i-1] < entries[i]), "index entry")
 	}
 	if err := d.finish("tree snapshot"); err != nil {
 		return err
