@@ -1,0 +1,130 @@
+//go:build interop
+
+package interop
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"testing"
+
+	"korvel.example/korvel/credential"
+	"korvel.example/korvel/device"
+)
+
+func (s *testService) buildDeviceConfig(name string) device.Config {
+	// A background self-update would take the epoch of a commit that a peer has already merged.
+	return device.Config{User: "kofi", Name: name, Client: s.client, SignIn: s.cluster.SignIn("kofi"), SelfUpdateInterval: -1}
+}
+
+func (s *testService) closeAtCleanup(d *device.Device) *device.Device {
+	s.t.Cleanup(func() { requireNoError(s.t, d.Close()) })
+	return d
+}
+
+func (s *testService) receiveMessage(d *device.Device) string {
+	for {
+		event := requireValue(d.Receive(s.ctx))
+		requireNoError(s.t, d.Acknowledge(event))
+		if event.Kind == device.EventMessage {
+			return string(event.Plaintext)
+		}
+		if event.Kind != device.EventJoined {
+			s.t.Fatalf("unexpected event %+v", event)
+		}
+	}
+}
+
+// checkMembers checks that the peer sees one leaf for each user in expected, with
+// that revocation count. It returns the peer's epoch authenticator.
+func (b *bridge) checkMembers(expected map[string]uint64) []byte {
+	b.t.Helper()
+	description, actual := b.peer.runOperation("describe_group", payload{}), map[string]uint64{}
+	for _, identity := range description.Members {
+		member := requireValue(credential.Parse(identity))
+		actual[member.User] = member.RevocationCount
+	}
+	if len(description.Members) != len(expected) || !maps.Equal(actual, expected) {
+		b.t.Fatalf("%s sees %d leaves, %v; expected %v", b.peer.implementation, len(description.Members), actual, expected)
+	}
+	return description.Data
+}
+
+// checkEpoch checks that all members agree and can read each other's messages.
+func (s *testService) checkEpoch(kofi *device.Device, revocationCount uint64, bridges []*bridge) {
+	s.t.Helper()
+	checkDelivery := func(sender string) {
+		for _, b := range bridges {
+			if received := b.processLog(); b.peer.implementation != sender && !slices.Equal(received, []string{sender}) {
+				s.t.Fatalf("%s received %q, expected %q", b.peer.implementation, received, sender)
+			}
+		}
+	}
+	requireNoError(s.t, kofi.SyncGroup(s.ctx, s.groupID))
+	requireValue(kofi.Send(s.ctx, s.groupID, []byte("kofi")))
+	checkDelivery("kofi")
+	for _, b := range bridges {
+		authenticator := b.checkMembers(map[string]uint64{"kofi": revocationCount, "openmls": 0, "ts-mls": 0})
+		if !bytes.Equal(authenticator, requireValue(kofi.GetGroup(s.groupID)).EpochAuthenticator) {
+			s.t.Fatalf("%s has another epoch authenticator", b.peer.implementation)
+		}
+		b.sendMessage(b.peer.implementation)
+		checkDelivery(b.peer.implementation)
+		if received := s.receiveMessage(kofi); received != b.peer.implementation {
+			s.t.Fatalf("kofi received %q, expected %q", received, b.peer.implementation)
+		}
+	}
+}
+
+func TestOtherImplementationsAreMembers(t *testing.T) {
+	s := startService(t)
+	laptop := s.closeAtCleanup(requireValue(device.Enrol(s.ctx, s.buildDeviceConfig("laptop"))))
+	link := requireValue(device.BeginLink(s.ctx, s.buildDeviceConfig("phone")))
+	requireValue(laptop.ApproveLink(s.ctx, link.Code()))
+	phone := s.closeAtCleanup(requireValue(link.Wait(s.ctx)))
+	openMLS, tsMLS := s.startBridge("openmls"), s.startBridge("ts-mls")
+	bridges := []*bridge{openMLS, tsMLS}
+
+	t.Log("OpenMLS creates the group and adds ts-mls and Kofi")
+	openMLS.createGroup()
+	tsMLS.uploadKeyPackage()
+	openMLS.addMember("ts-mls")
+	tsMLS.joinGroup()
+	openMLS.addMember("kofi")
+	s.checkEpoch(phone, 0, bridges)
+
+	t.Log("each member commits")
+	for _, b := range bridges {
+		b.submitCommit(payload{})
+	}
+	requireValue(laptop.UpdateLeaf(s.ctx, s.groupID))
+	s.checkEpoch(phone, 0, bridges)
+
+	t.Log("the phone revokes the laptop and refreshes the leaf")
+	requireValue(phone.Revoke(s.ctx, laptop.ID()))
+	requireValue(phone.WatchRevocation(s.ctx, laptop.ID(), nil))
+	s.checkEpoch(phone, 1, bridges)
+
+	t.Log("the phone resyncs by external commit")
+	requireNoError(t, phone.ResyncGroup(s.ctx, s.groupID))
+	s.checkEpoch(phone, 1, bridges)
+
+	for _, b := range bridges {
+		t.Logf("Kofi leaves; %s commits the service's proposal and adds him again", b.peer.implementation)
+		requireNoError(t, phone.LeaveGroup(s.ctx, s.groupID))
+		b.submitCommit(payload{})
+		b.checkMembers(map[string]uint64{"openmls": 0, "ts-mls": 0})
+		b.addMember("kofi")
+		for requireValue(phone.Receive(s.ctx)).Kind != device.EventJoined {
+			continue
+		}
+		s.checkEpoch(phone, 1, bridges)
+	}
+
+	t.Log("Kofi removes ts-mls and welcomes it again")
+	requireValue(phone.RemoveMembers(s.ctx, s.groupID, "ts-mls"))
+	tsMLS.uploadKeyPackage()
+	requireValue(phone.AddMembers(s.ctx, s.groupID, "ts-mls"))
+	tsMLS.joinGroup()
+	s.checkEpoch(phone, 1, bridges)
+}
