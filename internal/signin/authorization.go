@@ -32,7 +32,7 @@ func NewAuthorization(redirectURL, nonce string) Authorization {
 }
 
 func (v *Verifier) buildOAuthConfig(redirectURL string) (*oauth2.Config, error) {
-	provider, err := v.discoverProvider()
+	provider, err := v.getProvider()
 	if err != nil {
 		return nil, err
 	}

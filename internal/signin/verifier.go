@@ -55,9 +55,8 @@ type Config struct {
 
 // Identity is the verified content of an ID token.
 type Identity struct {
-	User   string
-	Nonce  string
-	Expiry time.Time
+	User  string
+	Nonce string
 }
 
 // Verifier verifies the ID tokens of one provider and follows its key rotations. It is safe for
@@ -136,7 +135,7 @@ func (v *Verifier) verifyClaims(ctx context.Context, rawToken string) (*Identity
 	if len(rawToken) == 0 || len(rawToken) > MaxTokenBytes {
 		return nil, nil, fmt.Errorf("%w: token has %d bytes, expected 1 to %d", ErrInvalidToken, len(rawToken), MaxTokenBytes)
 	}
-	provider, err := v.discoverProvider()
+	provider, err := v.getProvider()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -162,7 +161,7 @@ func (v *Verifier) verifyClaims(ctx context.Context, rawToken string) (*Identity
 	case len(v.config.RequiredACR) > 0 && !slices.Contains(v.config.RequiredACR, acr):
 		err = fmt.Errorf("claim acr is %q, expected one of %q", acr, v.config.RequiredACR)
 	default:
-		return &Identity{User: user, Nonce: token.Nonce, Expiry: token.Expiry}, claims, nil
+		return &Identity{User: user, Nonce: token.Nonce}, claims, nil
 	}
 	return nil, nil, fmt.Errorf("%w: %w", ErrInvalidToken, err)
 }

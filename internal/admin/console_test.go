@@ -1,0 +1,121 @@
+package admin_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/base64"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/signin"
+)
+
+var screenshotDirectory = flag.String("screenshots", "", "directory for screenshots of the console")
+
+type browser struct {
+	*testing.T
+	ctx context.Context
+}
+
+// openConsole starts Chromium on the first node's console, trusting only that node's key.
+func openConsole(t *testing.T) browser {
+	path, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not on PATH")
+	}
+	address := shared.Cluster.Nodes()[0].WebAddress
+	connection, err := tls.Dial("tcp", address, shared.Cluster.ClientTLSConfig())
+	requireNoError(t, err)
+	defer connection.Close()
+	keyDigest := sha256.Sum256(connection.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo)
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1280, 900),
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"),
+		chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(keyDigest[:])))
+	ctx, cancelAllocator := chromedp.NewExecAllocator(newTestContext(t), options...)
+	t.Cleanup(cancelAllocator)
+	ctx, cancelBrowser := chromedp.NewContext(ctx)
+	t.Cleanup(cancelBrowser)
+	requireNoError(t, chromedp.Do(ctx, chromedp.Navigate("https://"+address)))
+	return browser{t, ctx}
+}
+
+func (b browser) clickElement(selector string) {
+	b.Helper()
+	requireNoError(b.T, chromedp.Do(b.ctx, chromedp.Click(selector)))
+}
+
+func (b browser) waitForText(selector, expected string) {
+	b.Helper()
+	if _, err := chromedp.Run(b.ctx, chromedp.Poll[bool](fmt.Sprintf("document.querySelector(%q).innerText.includes(%q)", selector, expected))); err != nil {
+		text, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.body.innerText"))
+		b.Fatalf("%s does not contain %q: %v\n%s", selector, expected, err, text)
+	}
+}
+
+// signInAs signs in at the development issuer and waits until resultSelector is visible.
+func (b browser) signInAs(user, resultSelector string) {
+	b.Helper()
+	b.clickElement("#sign-in")
+	requireNoError(b.T, chromedp.Do(b.ctx, chromedp.SendKeys("input[name=user]", user+"\r"), chromedp.WaitVisible(resultSelector)))
+}
+
+func (b browser) saveScreenshot(name string) {
+	if *screenshotDirectory != "" {
+		image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
+		requireNoError(b.T, err)
+		requireNoError(b.T, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), image, 0o644))
+	}
+}
+
+func TestConsoleRevokesDeviceInBrowser(t *testing.T) {
+	const user, laptopName = "kofi<b>&co#1", `<img src=x onerror="alert(1)"> laptop`
+	b := openConsole(t)
+	laptop, err := shared.StartDevice(b.ctx, device.Enrol, shared.BuildConfig(user, laptopName))
+	requireNoError(t, err)
+	phone, err := shared.StartDevice(b.ctx, laptop.LinkSibling, shared.BuildConfig(user, "phone"))
+	requireNoError(t, err)
+	for range 3 {
+		_, err := phone.CreateGroup(b.ctx)
+		requireNoError(t, err)
+	}
+	phone.Disconnect()
+
+	b.signInAs("ama", "#error")
+	b.waitForText("#error", "not an administrator")
+	b.signInAs(signin.DevelopmentAdministrator, "#prefix")
+	requireNoError(t, chromedp.Do(b.ctx, chromedp.SendKeys("#prefix", "kofix")))
+	b.waitForText("#users", "No user matches")
+	requireNoError(t, chromedp.Do(b.ctx, chromedp.SendKeys("#prefix", "\b")))
+	b.clickElement("#users a")
+	b.waitForText("#user", user)
+	b.waitForText("#devices", laptopName)
+
+	b.clickElement("#devices tr:nth-child(2) button")
+	b.waitForText("#confirmation", laptopName)
+	b.saveScreenshot("confirmation")
+	b.clickElement("button#confirm")
+	b.waitForText("#revocations", "Locked out")
+	b.waitForText("#revocations", "0 refreshed, 0 evicted, 3 pending")
+	b.waitForText("#revocations", "Waiting for another device")
+	b.saveScreenshot("pending")
+
+	phone.Connect()
+	b.waitForText("#revocations", "3 refreshed, 0 evicted, 0 pending")
+	b.waitForText("#revocations", "Done")
+	b.waitForText("#audit", "administrator admin")
+
+	b.clickElement("#cluster-link")
+	b.waitForText("#cluster-view", "account-0")
+	b.saveScreenshot("cluster")
+	b.clickElement("#sign-out")
+	requireNoError(t, chromedp.Do(b.ctx, chromedp.WaitVisible("#sign-in")))
+}
