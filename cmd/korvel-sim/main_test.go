@@ -73,7 +73,7 @@ func TestWorkersShareAnExternalCluster(t *testing.T) {
 	for index, path := range historyPaths {
 		workers.Go(func() error {
 			return runCommand(ctx, "run", tinyWorkload, "--skip-faults", "--history", path, "--worker-count=2", "--worker-index", strconv.Itoa(index),
-				"--addresses", strings.Join(cluster.ClientAddresses(), ","), "--ca-certificate", cluster.CACertificatePath(), "--issuer-url", cluster.IssuerURL())
+				"--profile", cluster.ProfilePath())
 		})
 	}
 	if err := workers.Wait(); err != nil {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/sim/endpoint"
+	"korvel.example/korvel/internal/profile"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/runner"
 	"korvel.example/korvel/internal/sim/workload"
@@ -21,7 +21,7 @@ import (
 
 type runFlags struct {
 	runner.Options
-	endpoint                                  endpoint.Endpoint
+	profilePath                               string
 	reportPath, parentDirectory, pprofAddress string
 	seed                                      int64
 	skipFaults                                bool
@@ -38,8 +38,11 @@ func newRunCommand() *cobra.Command {
 			if command.Flags().Changed("seed") {
 				f.Workload.Seed = f.seed
 			}
-			if len(f.endpoint.Addresses) > 0 {
-				f.External = &f.endpoint
+			if f.profilePath != "" {
+				f.External = &profile.Profile{}
+				if *f.External, err = profile.Load(f.profilePath); err != nil {
+					return err
+				}
 			}
 			if err := errors.Join(f.validateFlags(), startProfiler(f.pprofAddress)); err != nil {
 				return err
@@ -52,14 +55,11 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&f.HistoryPath, "history", "", "keep the history in this file")
 	flags.StringVar(&f.parentDirectory, "directory", "", "keep node data, stores and logs in a new subdirectory of this directory (default: temporary)")
 	flags.Int64Var(&f.seed, "seed", 0, "replace the workload's seed")
-	flags.StringSliceVar(&f.endpoint.Addresses, "addresses", nil, "use the running cluster at these host:port addresses")
-	flags.StringVar(&f.endpoint.CACertificatePath, "ca-certificate", "", "PEM certificate of the running cluster's authority")
-	flags.StringVar(&f.endpoint.IssuerURL, "issuer-url", "", "development sign-in issuer that the running cluster trusts")
-	flags.BoolVar(&f.skipFaults, "skip-faults", false, "with --addresses: run without injecting the workload's faults")
+	flags.StringVar(&f.profilePath, "profile", "", "use the running cluster of this client profile, which must trust a development issuer")
+	flags.BoolVar(&f.skipFaults, "skip-faults", false, "with --profile: run without injecting the workload's faults")
 	flags.IntVar(&f.WorkerIndex, "worker-index", 0, "this worker's index, from 0")
 	flags.IntVar(&f.WorkerCount, "worker-count", 1, "number of workers")
 	flags.StringVar(&f.pprofAddress, "pprof-address", "", "serve this worker's /debug/pprof at host:port")
-	command.MarkFlagsRequiredTogether("addresses", "ca-certificate", "issuer-url")
 	return command
 }
 
@@ -68,11 +68,11 @@ func (f *runFlags) validateFlags() error {
 	case f.WorkerIndex < 0 || f.WorkerIndex >= f.WorkerCount:
 		return fmt.Errorf("--worker-index is %d, expected at least 0 and less than --worker-count %d", f.WorkerIndex, f.WorkerCount)
 	case f.WorkerCount > 1 && (f.External == nil || f.HistoryPath == "" || f.reportPath != ""):
-		return errors.New("--worker-count above 1 needs --addresses and --history, and no --report: `korvel-sim check` merges the histories")
+		return errors.New("--worker-count above 1 needs --profile and --history, and no --report: `korvel-sim check` merges the histories")
 	case f.skipFaults && f.External == nil:
-		return errors.New("--skip-faults needs --addresses")
+		return errors.New("--skip-faults needs --profile")
 	case hasFaults && f.External != nil && !f.skipFaults:
-		return errors.New("faults cannot be injected into the cluster at --addresses: pass --skip-faults and inject them by other means")
+		return errors.New("faults cannot be injected into the cluster of --profile: pass --skip-faults and inject them by other means")
 	case f.reportPath != "":
 		_, err := os.Stat(filepath.Dir(f.reportPath))
 		return err

@@ -14,6 +14,7 @@ import (
 
 	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/internal/sim/sibling"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -45,10 +46,10 @@ func (a *administrator) callOnce(ctx context.Context, call administratorCall) (_
 	ctx, cancel := context.WithTimeout(ctx, administratorCallTimeout)
 	defer cancel()
 	if w := a.worker; a.connection == nil {
-		if a.token, err = w.endpoint.BuildSignIn(signin.DevelopmentAdministrator)(ctx, rand.Text()); err != nil {
+		if a.token, err = sibling.BuildSignIn(w.profile, signin.DevelopmentAdministrator)(ctx, rand.Text()); err != nil {
 			return nil, err
 		}
-		address := w.endpoint.Addresses[a.nodeIndex%len(w.endpoint.Addresses)]
+		address := w.profile.Addresses[a.nodeIndex%len(w.profile.Addresses)]
 		if a.connection, err = grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(w.tlsConfig)), grpc.WithNoProxy()); err != nil {
 			return nil, err
 		}

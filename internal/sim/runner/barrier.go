@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/sim/sibling"
 )
 
 const barrierRetryInterval = 500 * time.Millisecond
@@ -35,7 +36,7 @@ func (w *worker) joinBarrier(ctx context.Context) (err error) {
 	name, joined := w.formatWorkerName(w.WorkerIndex), make(chan struct{})
 	markJoined := sync.OnceFunc(func() { close(joined) })
 	b.device, err = device.Enrol(ctx, device.Config{
-		User: name, Name: "barrier", Client: w.clients[0], SignIn: w.endpoint.BuildSignIn(name), SelfUpdateInterval: -1, DeliverOwnMessages: true,
+		User: name, Name: "barrier", Client: w.clients[0], SignIn: sibling.BuildSignIn(w.profile, name), SelfUpdateInterval: -1, DeliverOwnMessages: true,
 		HandleEvent: func(event device.Event) {
 			if markJoined(); event.Kind == device.EventMessage {
 				b.arrivals <- event.Plaintext

@@ -13,6 +13,7 @@ import (
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
+	"korvel.example/korvel/internal/sim/sibling"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -110,7 +111,7 @@ func (d *simulatedDevice) buildConfig() device.Config {
 	w, user := d.worker, d.worker.formatUserName(d.user)
 	config := device.Config{
 		User: user, Name: fmt.Sprintf("device%d", d.index), Client: w.clients[d.index%len(w.clients)],
-		SignIn: w.endpoint.BuildSignIn(user), Shared: w.shared, Logger: w.logger.With("device", d.index),
+		SignIn: sibling.BuildSignIn(w.profile, user), Shared: w.shared, Logger: w.logger.With("device", d.index),
 		KeyPackageCount: -1, SelfUpdateInterval: -1,
 	}
 	observe.AttachSink(&config, d)

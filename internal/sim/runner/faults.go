@@ -47,7 +47,7 @@ func (w *worker) runFaults(ctx context.Context, start time.Time) {
 		tasks.Go(func() { i.runFault(ctx, index, faults[index]) })
 	}
 	// A drawn fault waits for recovery from the last one, or two lost disks could exceed a minority.
-	for index := len(w.Workload.Faults); index < len(faults) && w.cluster.WaitReady(ctx) == nil; index++ {
+	for index := len(w.Workload.Faults); index < len(faults) && w.cluster.WaitHealthy(ctx) == nil; index++ {
 		i.runFault(ctx, index, faults[index])
 	}
 	tasks.Wait()

@@ -77,11 +77,11 @@ func (w *worker) allocateDevices() {
 		counters[report.CounterMemberships] += float64(user.GroupCount)
 	}
 	w.shared = device.NewShared(max(minCacheEntries, int(counters[report.CounterMemberships])/4))
-	for range max(int(counters[report.CounterOnlineDevices])/devicesPerConnection, 2*len(w.endpoint.Addresses)) {
-		w.clients = append(w.clients, w.dialClient(w.endpoint.Addresses...))
+	for range max(int(counters[report.CounterOnlineDevices])/devicesPerConnection, 2*len(w.profile.Addresses)) {
+		w.clients = append(w.clients, w.dialClient(w.profile.Addresses...))
 	}
 	if len(w.revocations) > 0 {
-		for _, address := range w.endpoint.Addresses {
+		for _, address := range w.profile.Addresses {
 			w.nodeClients = append(w.nodeClients, w.dialClient(address))
 		}
 	}

@@ -18,7 +18,7 @@ import (
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/sim/endpoint"
+	"korvel.example/korvel/internal/profile"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/workload"
@@ -38,7 +38,7 @@ type Options struct {
 	Directory   string
 	HistoryPath string
 	// External names a running cluster, on which no fault is injected. Nil starts a local one.
-	External                 *endpoint.Endpoint
+	External                 *profile.Profile
 	WorkerIndex, WorkerCount int
 	// Progress receives one line for each step.
 	Progress io.Writer
@@ -55,7 +55,7 @@ type worker struct {
 	logger    *slog.Logger
 
 	cluster   *localcluster.Cluster // nil with an external cluster
-	endpoint  endpoint.Endpoint
+	profile   profile.Profile
 	tlsConfig *tls.Config
 	// clients fail over between nodes; nodeClients[i] stays on node i.
 	clients, nodeClients []*transport.Client
@@ -101,7 +101,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 func (w *worker) connectCluster(ctx context.Context) (err error) {
 	if w.External != nil {
-		w.endpoint = *w.External
+		w.profile = *w.External
 	} else {
 		w.cluster, err = localcluster.Start(ctx, localcluster.Options{
 			NodeCount: w.Workload.Cluster.NodeCount, Directory: filepath.Join(w.Directory, "cluster"),
@@ -110,10 +110,10 @@ func (w *worker) connectCluster(ctx context.Context) (err error) {
 		if err != nil {
 			return fmt.Errorf("start cluster: %w", err)
 		}
-		w.endpoint = endpoint.Endpoint{Addresses: w.cluster.ClientAddresses(), CACertificatePath: w.cluster.CACertificatePath(), IssuerURL: w.cluster.IssuerURL()}
+		w.profile = w.cluster.Profile()
 		w.printProgress("started %d nodes in %s", w.Workload.Cluster.NodeCount, w.Directory)
 	}
-	w.tlsConfig, err = w.endpoint.LoadTLSConfig()
+	w.tlsConfig, err = w.profile.LoadTLSConfig()
 	return err
 }
 

@@ -42,7 +42,7 @@ func (s *siblingDevice) getLiveProcess() *sibling.Process {
 func (r *revocation) linkSiblings(ctx context.Context) error {
 	for _, s := range r.siblings {
 		s.config = sibling.Config{
-			Endpoint: r.worker.endpoint, User: r.stolen.User(), StolenDevice: r.stolen.id,
+			Profile: r.worker.profile, User: r.stolen.User(), StolenDevice: r.stolen.id,
 			StorePath: filepath.Join(r.worker.Directory, fmt.Sprintf("device%d.db", s.index)), StoreKey: make([]byte, store.KeyBytes),
 			CoreCount: r.SiblingCores, RoundTrip: r.SiblingRoundTrip.Duration, MbitPerSecond: r.SiblingMbitPerSecond,
 		}

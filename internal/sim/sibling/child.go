@@ -17,7 +17,8 @@ import (
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/sim/endpoint"
+	"korvel.example/korvel/internal/profile"
+	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/link"
 	"korvel.example/korvel/internal/sim/observe"
@@ -124,12 +125,12 @@ func (s *Service) serveRequests(connection io.ReadWriteCloser) error {
 // OpenDevice opens the store, connects, and watches the revocation of config.StolenDevice.
 func (s *Service) OpenDevice(config Config, _ *bool) (err error) {
 	s.config = config
-	tlsConfig, err := config.Endpoint.LoadTLSConfig()
+	tlsConfig, err := config.Profile.LoadTLSConfig()
 	if err != nil {
 		return err
 	}
 	client := transport.Dial(transport.Config{
-		Addresses: config.Endpoint.Addresses, TLS: tlsConfig,
+		Addresses: config.Profile.Addresses, TLS: tlsConfig,
 		DialContext: link.New(config.RoundTrip, config.MbitPerSecond).DialContext,
 		Observe:     func(attempt transport.Attempt) { observe.RecordAttempt(s.entries, attempt) },
 	})
@@ -137,7 +138,7 @@ func (s *Service) OpenDevice(config Config, _ *bool) (err error) {
 		return err
 	}
 	deviceConfig := device.Config{
-		Client: client, Store: s.store, SignIn: config.Endpoint.BuildSignIn(config.User), SelfUpdateInterval: -1,
+		Client: client, Store: s.store, SignIn: BuildSignIn(config.Profile, config.User), SelfUpdateInterval: -1,
 		Logger: slog.With("user", config.User, "store", config.StorePath),
 	}
 	observe.AttachSink(&deviceConfig, s.entries)
@@ -197,9 +198,16 @@ func (s *Service) SyncState(_ bool, state *State) error {
 	return err
 }
 
+// BuildSignIn returns a function that signs user in at the development issuer of cluster.
+func BuildSignIn(cluster profile.Profile, user string) device.SignInFunc {
+	return func(ctx context.Context, nonce string) (string, error) {
+		return signin.FetchDevelopmentToken(ctx, cluster.IssuerURL, user, nonce)
+	}
+}
+
 // Config describes one sibling process.
 type Config struct {
-	Endpoint      endpoint.Endpoint
+	Profile       profile.Profile
 	User          string
 	StorePath     string
 	StoreKey      []byte
