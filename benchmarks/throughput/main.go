@@ -1,0 +1,101 @@
+// Command throughput measures durable message appends on three local server processes, of Korvel
+// or of NATS JetStream, with the same load generator. It prints one JSON line for each phase and
+// then checks the acknowledged messages against the stored ones. It runs on Linux only.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"korvel.example/korvel/internal/localcluster"
+)
+
+const nodeCount = 3
+
+type options struct {
+	system, rates, executable, profilePath               string
+	groupCount, shardCount, connectionCount, maxInFlight int
+	messageBytes, coresPerNode, firstCore                int
+	zipfExponent                                         float64
+	warmup, duration                                     time.Duration
+}
+
+// system is a cluster under test with its client connections.
+type system interface {
+	// sendMessages is called by one goroutine for each connection.
+	sendMessages(connection int, batch []message) error
+	verifyMessages(ctx context.Context, acknowledged []message) error
+	listProcessIDs() []int
+	Close() error
+}
+
+func main() {
+	localcluster.RunNodeIfRequested()
+	runNATSServerIfRequested()
+	var o options
+	flag.StringVar(&o.system, "system", "korvel", "korvel or nats")
+	flag.StringVar(&o.rates, "rates", "40000,0", "messages per second of each phase; 0 is a closed loop")
+	flag.IntVar(&o.groupCount, "groups", 100_000, "groups, or NATS subjects")
+	flag.IntVar(&o.shardCount, "shards", 0, "group shards, or NATS streams; 0 is the default of the system")
+	flag.IntVar(&o.connectionCount, "connections", 60, "client connections")
+	flag.IntVar(&o.maxInFlight, "in-flight", 8192, "limit of unacknowledged messages")
+	flag.IntVar(&o.messageBytes, "bytes", 400, "message size, at least 128")
+	flag.IntVar(&o.coresPerNode, "cores", 4, "cores of each server")
+	flag.IntVar(&o.firstCore, "first-core", 0, "index of the first core of the first server")
+	flag.Float64Var(&o.zipfExponent, "zipf", 0.8, "Zipf exponent over groups")
+	flag.DurationVar(&o.warmup, "warmup", 3*time.Second, "unmeasured load before each phase")
+	flag.DurationVar(&o.duration, "duration", 20*time.Second, "measured time of each phase")
+	flag.StringVar(&o.executable, "korvel", "", "korvel binary to measure instead of this checkout")
+	flag.StringVar(&o.profilePath, "cpuprofile", "", "file for a CPU profile of the first Korvel node in the last phase")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := runBenchmark(ctx, &o)
+	if stop(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runBenchmark(ctx context.Context, o *options) (err error) {
+	start := map[string]func(context.Context, *options, *generator) (system, error){"korvel": startKorvel, "nats": startNATS}[o.system]
+	if start == nil || o.messageBytes < 128 || min(o.groupCount, o.connectionCount, o.maxInFlight, o.coresPerNode) < 1 {
+		return errors.New("-system must be korvel or nats, -bytes at least 128, and each count positive")
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	load := newGenerator(o, fail)
+	target, err := start(ctx, o, load)
+	if target != nil {
+		defer func() { err = errors.Join(err, target.Close()) }()
+	}
+	if err != nil {
+		return err
+	}
+	if err := pinProcesses(o, target.listProcessIDs()); err != nil {
+		return err
+	}
+	load.startSenders(ctx, target)
+	for field := range strings.SplitSeq(o.rates, ",") {
+		rate, err := strconv.ParseFloat(field, 64)
+		if err != nil {
+			return fmt.Errorf("-rates: %w", err)
+		}
+		report, err := measurePhase(ctx, load, target, rate)
+		if err != nil {
+			return err
+		}
+		if err := json.NewEncoder(os.Stdout).Encode(report); err != nil {
+			return err
+		}
+	}
+	return target.verifyMessages(ctx, load.messages)
+}
