@@ -18,11 +18,13 @@ import (
 
 // Size limits, which keep a group of korvelv1.MaxGroupMembers within one frame.
 const (
-	maxLeafBytes      = 2 << 10
-	maxProposalBytes  = 4 << 10
-	maxGroupInfoBytes = 16 << 10
-	maxCommitBytes    = 8 << 20
-	maxWelcomeBytes   = 8 << 20
+	maxLeafBytes              = 2 << 10
+	maxProposalBytes          = 4 << 10
+	maxGroupInfoBytes         = 2 << 10
+	maxAuthenticatedDataBytes = 1 << 10
+	maxPathCiphertextBytes    = 128
+	maxCommitBytes            = 8 << 20
+	maxWelcomeBytes           = 8 << 20
 )
 
 // senderIdentity is the basic credential of the service as an external sender.
@@ -146,6 +148,8 @@ func (a *Admitter) AdmitCreation(id ID, user string, request *korvelv1.CreateGro
 		return nil, newInvalidError("group_info is for epoch %d of group %.32x, expected epoch 0 of %x", info.Context.Epoch, info.Context.GroupID, id)
 	case !bytes.Equal(senders, a.externalSenders):
 		return nil, newInvalidError("the external_senders extension differs from Hello.external_senders")
+	case len(info.Context.Extensions) != 1: // Another one could make every refresh invalid (P3).
+		return nil, newInvalidError("the GroupContext has %d extensions, expected only external_senders", len(info.Context.Extensions))
 	}
 	tree, err := mls.ParseTree(a.config, &info.Context, request.Tree)
 	if err != nil {

@@ -37,7 +37,8 @@ func parseHandshake(id ID, user, field string, encoded []byte, maxBytes int) (*H
 	case !bytes.Equal(message.Public.GroupID, id[:]):
 		return nil, newInvalidError("%s is for group %.32x, expected %x", field, message.Public.GroupID, id)
 	}
-	return &Handshake{User: user, Epoch: message.Public.Epoch, message: message, encoded: encoded}, nil
+	return &Handshake{User: user, Epoch: message.Public.Epoch, message: message, encoded: encoded},
+		checkSize("authenticated_data", message.Public.AuthenticatedData, maxAuthenticatedDataBytes)
 }
 
 // ParseCommit checks the shape of a commit request.
@@ -64,6 +65,21 @@ func ParseCommit(id ID, user string, request *korvelv1.CommitRequest) (*Handshak
 	}
 	handshake.request, handshake.AttemptHash = request, hashAttempt(user, request.Commit, request.Welcome, request.GroupInfo, request.CompactGroupInfo)
 	return handshake, nil
+}
+
+// checkPathSize refuses padding, which the other checks cannot see in a ciphertext.
+func checkPathSize(path *mls.UpdatePath, memberCount int) error {
+	if path == nil {
+		return nil
+	}
+	size, limit := 0, maxPathCiphertextBytes*memberCount
+	for _, node := range path.Nodes {
+		size += len(node.EncryptedPathSecrets)
+	}
+	if size > limit {
+		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the encrypted path secrets have %d bytes, the limit is %d", size, limit)
+	}
+	return nil
 }
 
 // ParseUpdate checks the shape of an Update proposal.
@@ -129,6 +145,9 @@ func AdmitUpdate(epoch *Epoch, h *Handshake) (*HeldProposal, error) {
 // proposals, which are keyed by reference. It returns ErrConflict if it refers to another one,
 // since a previous leader may have held it. The caller completes the result with SettleRemovals.
 func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.Removal, held map[string]*HeldProposal) (*Admission, error) {
+	if err := checkPathSize(h.message.Public.Commit.Path, epoch.Public.Tree().MemberCount()); err != nil {
+		return nil, err
+	}
 	record := &korvelv1.Record{Kind: korvelv1.Record_COMMIT, Epoch: h.Epoch, User: h.User, Body: h.encoded}
 	var proposals []*mls.Message
 	for _, entry := range h.message.Public.Commit.Proposals {

@@ -21,7 +21,9 @@ func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
 		return t.answerFromHistory(id, nextEpoch, hash)
 	}
 	if isCreation {
-		group = &groupState{Group: grouppb.Group{FirstSequence: 1, HasBars: true}, id: id}
+		group = newGroupState(id)
+		group.FirstSequence, group.HasBars = 1, true
+		group.addSender([]byte(record.User))
 		t.cacheGroup(group)
 	}
 	t.result.Sequence = t.appendHandshake(group, record)
@@ -78,13 +80,15 @@ func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChan
 	wasMember, isMember := member.State == korvelv1.Membership_MEMBER, change.State == korvelv1.Membership_MEMBER
 	switch {
 	case isMember && !wasMember:
+		group.MemberCount++
 		kept := member.Spans[max(0, len(member.Spans)+1-maxSpans):]
 		member.Spans = append(kept, &grouppb.Span{FirstSequence: group.head, FirstEpoch: group.Epoch})
 	case wasMember && !isMember:
+		group.MemberCount--
 		span := member.Spans[len(member.Spans)-1]
 		span.LastSequence, span.LastEpoch = group.head, max(span.FirstEpoch+1, group.Epoch)-1
 		group.LastRemovalSequence = group.head
-		delete(group.senders, change.User)
+		group.removeSender(change.User)
 		t.result.RemovedUsers = append(t.result.RemovedUsers, change.User)
 	}
 	member.State, member.RevocationCount, member.Sequence = change.State, change.RevocationCount, group.head

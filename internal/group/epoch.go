@@ -17,7 +17,7 @@ type Epoch struct {
 
 // EstimateBytes approximates the memory of the epoch with its tree fully decoded and indexed.
 func (e *Epoch) EstimateBytes() int {
-	const fixedBytes, memberBytes = 2000, 1500
+	const fixedBytes, memberBytes = 2500, 1000
 	return fixedBytes + memberBytes*e.Public.Tree().MemberCount()
 }
 

@@ -189,9 +189,7 @@ const maxReusedBufferBytes = 64 << 10
 
 func (t *transaction) appendEncodedRecord(group *groupState, encoded []byte, fingerprint uint32) uint64 {
 	m, clock := t.machine, t.loadCounters().Clock
-	if hasGrown := group.advanceHead(fingerprint); hasGrown {
-		t.cacheGroup(group)
-	}
+	group.advanceHead(fingerprint)
 	m.keyBuffer = binary.BigEndian.AppendUint64(recordTable.appendPrefix(m.keyBuffer[:0], group.id), group.head)
 	value := append(binary.BigEndian.AppendUint32(m.valueBuffer[:0], clock), encoded[4:]...)
 	t.store.Set(m.keyBuffer, value)

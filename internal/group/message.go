@@ -79,16 +79,13 @@ func (t *transaction) applyMessage(command []byte) (err error) {
 }
 
 func (t *transaction) isMember(group *groupState, user []byte) bool {
-	if _, found := group.senders[string(user)]; found {
+	if group.hasSender(user) {
 		return true
 	}
 	if t.GetMember(group.id, string(user)).GetState() != korvelv1.Membership_MEMBER {
 		return false
 	}
-	if group.senders == nil {
-		group.senders = map[string]struct{}{}
-	}
-	group.senders[string(user)] = struct{}{}
+	group.addSender(user)
 	t.cacheGroup(group)
 	return true
 }
@@ -98,7 +95,7 @@ func (t *transaction) isMember(group *groupState, user []byte) bool {
 func (t *transaction) findRecentCopy(group *groupState, cursor uint64, message *storedRecord) (uint64, error) {
 	count := int(group.head - cursor)
 	if count > len(group.fingerprints) {
-		group.fingerprints = append(t.readFingerprints(group.id, cursor+1, count-len(group.fingerprints)), group.fingerprints...)
+		group.prependFingerprints(t.readFingerprints(group.id, cursor+1, count-len(group.fingerprints)))
 		t.cacheGroup(group)
 	}
 	fingerprint := message.computeFingerprint()

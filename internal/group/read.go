@@ -15,7 +15,9 @@ import (
 const (
 	defaultFetchBytes = 1 << 20
 	maxFetchBytes     = 4 << 20
-	maxConflictBytes  = 1 << 20
+	// The replay limit keeps padded records from delaying a refresh (P3).
+	baseReplayBytes      = 32 << 10
+	replayBytesPerMember = 256
 )
 
 // Fetch returns the consecutive records that user may read after the request's cursor.
@@ -31,20 +33,23 @@ func (v *View) Fetch(id ID, user string, request *korvelv1.FetchRequest) (*korve
 		response.HeadSequence, response.Epoch = latest.LastSequence, min(latest.LastEpoch+1, group.Epoch)
 	}
 	cursor := max(request.AfterSequence, group.FirstSequence-1)
+	limit, minCount := min(cmp.Or(request.MaxBytes, defaultFetchBytes), maxFetchBytes), 1
+	if request.UseReplayLimit {
+		limit, minCount = baseReplayBytes+replayBytesPerMember*group.MemberCount, 0
+	}
 	for _, span := range member.Spans {
 		if last := cmp.Or(span.LastSequence, group.head); cursor < last {
-			limit := min(cmp.Or(request.MaxBytes, defaultFetchBytes), maxFetchBytes)
-			response.Records = v.copyRecords(id, max(cursor+1, span.FirstSequence), last, int(limit))
+			response.Records = v.copyRecords(id, max(cursor+1, span.FirstSequence), last, int(limit), minCount)
 			break
 		}
 	}
 	return response, nil
 }
 
-// copyRecords returns the longest prefix of [first, last] within maxBytes, or else one record.
-func (v *View) copyRecords(id ID, first, last uint64, maxBytes int) (records []*korvelv1.Record) {
+// copyRecords returns the longest prefix of [first, last] within maxBytes, but minCount or more.
+func (v *View) copyRecords(id ID, first, last uint64, maxBytes, minCount int) (records []*korvelv1.Record) {
 	v.scanRecords(id, first, last, func(sequence uint64, encoded []byte) bool {
-		if maxBytes -= len(encoded); maxBytes < 0 && len(records) > 0 {
+		if maxBytes -= len(encoded); maxBytes < 0 && len(records) >= minCount {
 			return false
 		}
 		record := v.parseRecord(bytes.Clone(encoded))
@@ -56,7 +61,7 @@ func (v *View) copyRecords(id ID, first, last uint64, maxBytes int) (records []*
 
 // BuildConflict returns the records that the sender of a refused commit has missed.
 func (v *View) BuildConflict(id ID, user string, afterSequence uint64) (*korvelv1.Conflict, error) {
-	fetched, err := v.Fetch(id, user, &korvelv1.FetchRequest{AfterSequence: afterSequence, MaxBytes: maxConflictBytes})
+	fetched, err := v.Fetch(id, user, &korvelv1.FetchRequest{AfterSequence: afterSequence, UseReplayLimit: true})
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +78,7 @@ func (v *View) GetHead(topic *servicepb.Topic) *servicepb.GroupHead {
 	}
 	head.HeadSequence, head.LastRemovalSequence = group.head, group.LastRemovalSequence
 	for index, user := range topic.Users {
-		if _, isSender := group.senders[user]; isSender {
+		if group.hasSender([]byte(user)) {
 			head.ReadableSequences[index] = servicepb.UnlimitedSequence
 		} else if member := v.GetMember(id, user); member != nil {
 			head.ReadableSequences[index] = cmp.Or(member.Spans[len(member.Spans)-1].LastSequence, servicepb.UnlimitedSequence)

@@ -1,33 +1,73 @@
 package group
 
-import "korvel.example/korvel/internal/group/grouppb"
+import (
+	"hash/maphash"
+	"slices"
+
+	"korvel.example/korvel/internal/group/grouppb"
+)
 
 // duplicateWindow is the number of latest records that Apply searches for a duplicate message.
 const duplicateWindow = 2048
 
-// groupState is what Apply needs to append a message without reading the store.
+// senderSeed is secret, so two user names collide only by chance, with probability 2^-64.
+var senderSeed = maphash.MakeSeed()
+
+// groupState is what Apply needs to append a message without reading the store. For most groups
+// it is a single allocation, because CPU cache misses dominate the cost of an append.
 type groupState struct {
-	grouppb.Group
-	id   ID
 	head uint64
-	// fingerprints has one entry for each of the latest records, ending at head.
+	// fingerprints has one entry for each of the latest records, ending at head. Its capacity
+	// grows only when a sender's cursor is further behind.
 	fingerprints []uint32
-	// senders is a subset of the present members.
-	senders map[string]struct{}
+	// senders holds the sorted name hashes of a subset of the present members.
+	senders            []uint64
+	inlineSenders      [4]uint64
+	inlineFingerprints [16]uint32
+	id                 ID
+	grouppb.Group
+}
+
+func newGroupState(id ID) *groupState {
+	g := &groupState{id: id}
+	g.fingerprints, g.senders = g.inlineFingerprints[:0], g.inlineSenders[:0]
+	return g
 }
 
 func (g *groupState) estimateBytes() int {
-	const fixedBytes, senderBytes = 400, 80
-	return fixedBytes + 4*cap(g.fingerprints) + senderBytes*len(g.senders)
+	const fixedBytes = 300
+	return fixedBytes + 4*cap(g.fingerprints) + 8*cap(g.senders)
 }
 
-// advanceHead accounts for a new record and reports whether estimateBytes has changed.
-func (g *groupState) advanceHead(fingerprint uint32) (hasGrown bool) {
+// advanceHead accounts for a new record. A full fingerprints slice keeps its newer half.
+func (g *groupState) advanceHead(fingerprint uint32) {
 	g.head++
-	if len(g.fingerprints) == 2*duplicateWindow {
-		g.fingerprints = append(g.fingerprints[:0], g.fingerprints[duplicateWindow:]...)
+	if count := len(g.fingerprints); count == cap(g.fingerprints) {
+		g.fingerprints = append(g.fingerprints[:0], g.fingerprints[count/2:]...)
 	}
-	hasGrown = len(g.fingerprints) == cap(g.fingerprints)
 	g.fingerprints = append(g.fingerprints, fingerprint)
-	return hasGrown
+}
+
+// prependFingerprints adds older fingerprints, and capacity to keep twice as many from now on.
+func (g *groupState) prependFingerprints(older []uint32) {
+	capacity := max(cap(g.fingerprints), 4*(len(older)+len(g.fingerprints)))
+	g.fingerprints = slices.Insert(slices.Grow(g.fingerprints, capacity-len(g.fingerprints)), 0, older...)
+}
+
+func (g *groupState) hasSender(user []byte) bool {
+	_, found := slices.BinarySearch(g.senders, maphash.Bytes(senderSeed, user))
+	return found
+}
+
+func (g *groupState) addSender(user []byte) {
+	hash := maphash.Bytes(senderSeed, user)
+	if index, found := slices.BinarySearch(g.senders, hash); !found {
+		g.senders = slices.Insert(g.senders, index, hash)
+	}
+}
+
+func (g *groupState) removeSender(user string) {
+	if index, found := slices.BinarySearch(g.senders, maphash.String(senderSeed, user)); found {
+		g.senders = slices.Delete(g.senders, index, index+1)
+	}
 }

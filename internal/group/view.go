@@ -97,7 +97,7 @@ func (v *View) readGroup(id ID) *groupState {
 	if !found {
 		return nil
 	}
-	group := &groupState{id: id}
+	group := newGroupState(id)
 	v.unmarshalRow(&group.Group, value)
 	group.head = group.FirstSequence - 1
 	prefix := recordTable.buildPrefix(id)

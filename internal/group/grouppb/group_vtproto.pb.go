@@ -34,6 +34,7 @@ func (m *Group) CloneVT() *Group {
 	r.HasRemovals = m.HasRemovals
 	r.IsExpiryQueued = m.IsExpiryQueued
 	r.LastRemovalSequence = m.LastRemovalSequence
+	r.MemberCount = m.MemberCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -526,6 +527,11 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemberCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberCount))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.LastRemovalSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRemovalSequence))
@@ -1636,6 +1642,9 @@ func (m *Group) SizeVT() (n int) {
 	if m.LastRemovalSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRemovalSequence))
 	}
+	if m.MemberCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2268,6 +2277,25 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastRemovalSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberCount", wireType)
+			}
+			m.MemberCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemberCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -41,7 +41,9 @@ func TestOneCommitWinsAnEpochAndRetriesAgree(t *testing.T) {
 		for index, member := range f.members {
 			requests[index] = member.BuildCommit(nil, f.authority.NewMember("guest of "+member.User).BuildAdd())
 			for copyIndex := range 2 {
-				senders.Go(func() { sequences[index][copyIndex] = f.submitRequest(member, requests[index]).GetCommit().GetSequence() })
+				senders.Go(func() {
+					sequences[index][copyIndex] = f.submitRequest(member, requests[index]).GetCommit().GetSequence()
+				})
 			}
 		}
 		senders.Wait()
@@ -220,6 +222,22 @@ func TestPastTreesAndPrunedResync(t *testing.T) {
 			f.Fatal("the witness or a sibling cannot follow the resync")
 		}
 		f.requireMembership(member, korvelv1.Membership_MEMBER, 1)
+	})
+}
+
+func TestPaddedRecordIsNotReplayed(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		padder, loser := f.members[0], f.members[1]
+		f.requireSuccess(padder, padder.BuildMessage(string(make([]byte, 100_000))))
+		f.commitProposals(padder)
+		if conflict := f.requireConflict(loser, loser.BuildCommit(nil)); len(conflict.Records) != 0 || conflict.HeadSequence != 4 {
+			f.Fatalf("the conflict has %d records and head %d, expected 0 and 4", len(conflict.Records), conflict.HeadSequence)
+		}
+		if fetched := f.requireSuccess(loser, &korvelv1.FetchRequest{AfterSequence: 2, MaxBytes: 1}).GetFetch(); len(fetched.Records) != 1 {
+			f.Fatalf("fetched %d records, expected 1", len(fetched.Records))
+		}
+		padded := grouptest.Must(padder.Group.Commit(mls.CommitOptions{AuthenticatedData: make([]byte, 2000)}))
+		f.requireError(padder, &korvelv1.CommitRequest{Commit: padded.Message.Marshal()}, korvelv1.Error_TOO_LARGE)
 	})
 }
 

@@ -631,7 +631,8 @@ type Conflict struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Epoch        uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	HeadSequence uint64                 `protobuf:"varint,2,opt,name=head_sequence,json=headSequence,proto3" json:"head_sequence,omitempty"`
-	// Consecutive records after the request's after_sequence, up to a size limit.
+	// Consecutive records after the request's after_sequence, possibly none, within 32 KiB plus
+	// 256 bytes for each member. Beyond that limit a resync transfers fewer bytes than a replay.
 	Records []*Record `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	// Nonzero when the sender holds the reservation for epoch.
 	ReservedMs uint32 `protobuf:"varint,4,opt,name=reserved_ms,json=reservedMs,proto3" json:"reserved_ms,omitempty"`
@@ -844,9 +845,12 @@ func (x *SendResponse) GetSequence() uint64 {
 type FetchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AfterSequence uint64                 `protobuf:"varint,1,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
-	MaxBytes      uint32                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Zero means 1 MiB, and the maximum is 4 MiB. The first record is returned whatever its size.
+	MaxBytes uint32 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Instead of max_bytes, apply the limit of Conflict.records.
+	UseReplayLimit bool `protobuf:"varint,3,opt,name=use_replay_limit,json=useReplayLimit,proto3" json:"use_replay_limit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FetchRequest) Reset() {
@@ -891,6 +895,13 @@ func (x *FetchRequest) GetMaxBytes() uint32 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *FetchRequest) GetUseReplayLimit() bool {
+	if x != nil {
+		return x.UseReplayLimit
+	}
+	return false
 }
 
 type FetchResponse struct {
@@ -1529,10 +1540,11 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\bis_retry\x18\x03 \x01(\bR\aisRetry\x12%\n" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\"*\n" +
 	"\fSendResponse\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\"R\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\"|\n" +
 	"\fFetchRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\"\x9e\x01\n" +
+	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12(\n" +
+	"\x10use_replay_limit\x18\x03 \x01(\bR\x0euseReplayLimit\"\x9e\x01\n" +
 	"\rFetchResponse\x12+\n" +
 	"\arecords\x18\x01 \x03(\v2\x11.korvel.v1.RecordR\arecords\x12#\n" +
 	"\rhead_sequence\x18\x02 \x01(\x04R\fheadSequence\x12\x14\n" +
