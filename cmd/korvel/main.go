@@ -49,6 +49,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newNodeCommand(),
 		newDevCommand(),
+		newDevIssuerCommand(),
+		newClusterCommand(),
 		newMembershipCommand(),
 		newDemoCommand(),
 		newDeviceCommand(),

@@ -49,14 +49,21 @@ type DevelopmentIssuer struct {
 
 // StartDevelopmentIssuer serves an issuer with a new key on listenAddress, a loopback address.
 func StartDevelopmentIssuer(listenAddress string) (*DevelopmentIssuer, error) {
-	if host, _, err := net.SplitHostPort(listenAddress); err != nil || !isLoopbackHost(host) {
-		return nil, fmt.Errorf("development issuer address %q is not a loopback HOST:PORT", listenAddress)
-	}
 	_, privateKey, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
-	key := jose.JSONWebKey{Key: privateKey, KeyID: rand.Text(), Algorithm: string(jose.EdDSA), Use: "sig"}
+	return StartDevelopmentIssuerWithKey(listenAddress, privateKey)
+}
+
+// StartDevelopmentIssuerWithKey is StartDevelopmentIssuer with a given key. Issuers with equal
+// addresses and keys on different machines are interchangeable.
+func StartDevelopmentIssuerWithKey(listenAddress string, privateKey ed25519.PrivateKey) (*DevelopmentIssuer, error) {
+	if host, _, err := net.SplitHostPort(listenAddress); err != nil || !isLoopbackHost(host) {
+		return nil, fmt.Errorf("development issuer address %q is not a loopback HOST:PORT", listenAddress)
+	}
+	var err error
+	key := jose.JSONWebKey{Key: privateKey, KeyID: fmt.Sprintf("%.8x", privateKey.Public()), Algorithm: string(jose.EdDSA), Use: "sig"}
 	issuer := &DevelopmentIssuer{}
 	if issuer.signer, err = jose.NewSigner(jose.SigningKey{Algorithm: jose.EdDSA, Key: key}, nil); err != nil {
 		return nil, err
