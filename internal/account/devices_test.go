@@ -99,6 +99,12 @@ func TestLogIsBounded(t *testing.T) {
 		appendMessage(bytes.Repeat([]byte{index}, maxInnerMessageBytes))
 	}
 	requireEqual(t, "record and receipt rows", f.countRows(tableRecord, tableReceipt), 2*maxLogBytes/maxInnerMessageBytes)
+
+	appendMessage([]byte("small"))
+	f.revokeDevice("phone")
+	update := BuildUpdate(f.store, testUser, nil, 1024, 0)
+	requireEqual(t, "one small update reaches the revocation", !update.HasMore && update.SizeVT() < 1024, true)
+	requireEqual(t, "small body of the revoked device", string(update.Records[len(update.Records)-2].Body), "small")
 }
 
 func (f *fixture) countRows(tables ...table) (rowCount int) {

@@ -15,6 +15,10 @@ const (
 	maxLogBytes   = 64 << 20
 )
 
+// maxRevokedBytes bounds the bodies of each kind from revoked devices in one update. Further bodies
+// are omitted, so a thief who fills the log cannot delay a returning sibling.
+const maxRevokedBytes = 1 << 20
+
 // computeDigest hashes the concatenation of parts, of which only the last may vary in length.
 func computeDigest(parts ...[]byte) []byte {
 	hash := sha256.New()
@@ -97,10 +101,17 @@ func BuildUpdate(reader shard.Reader, user string, cursors *korvelv1.SyncAccount
 	update := BuildHead(account, unixMs)
 
 	sequence, byteCount := max(cursors.GetAfterSequence(), account.GetTrimmedSequence()), 0
+	revokedBytes := map[korvelv1.AccountRecord_Kind]int{}
 	for ; sequence < update.HeadSequence && byteCount < maxBytes; sequence++ {
 		record := getRecord(reader, user, sequence+1)
 		update.Records = append(update.Records, record)
-		byteCount += record.SizeVT()
+		if len(record.GetDeviceKey()) == 0 || containsKey(account.ActiveKeys, record.DeviceKey) {
+			byteCount += record.SizeVT()
+		} else if total := revokedBytes[record.Kind] + len(record.Body); total <= maxRevokedBytes {
+			revokedBytes[record.Kind] = total
+		} else {
+			record.Body = nil
+		}
 	}
 	update.HasMore = sequence < update.HeadSequence
 

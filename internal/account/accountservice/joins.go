@@ -16,6 +16,7 @@ import (
 const (
 	maxItemsPerGroupCall = 256
 	maxIntentsPerSweep   = 16384
+	sweepInterval        = 10 * time.Second
 )
 
 func (s *service) prepareJoins(ctx context.Context, request *servicepb.PrepareJoinRequest) (*servicepb.PrepareJoinResponse, error) {
@@ -75,7 +76,7 @@ func (s *service) resolveAttempts(ctx context.Context, attempts []*servicepb.Joi
 // runSweeps resolves the intents that two consecutive sweeps find open, and deletes expired rows.
 func (s *service) runSweeps(ctx context.Context) {
 	var previous map[string]*servicepb.JoinAttempt
-	for sleepFor(ctx, s.config.SweepInterval) {
+	for sleepFor(ctx, sweepInterval) {
 		current, err := readThrough(s.replica.ViewSnapshot, func(reader shard.Reader) (map[string]*servicepb.JoinAttempt, error) {
 			return account.ListShardIntents(reader, maxIntentsPerSweep), nil
 		})

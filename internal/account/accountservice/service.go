@@ -23,7 +23,6 @@ import (
 const (
 	DefaultLeaseTerm     = 2 * time.Second
 	DefaultEvictionDelay = 10 * time.Minute
-	DefaultSweepInterval = 10 * time.Second
 )
 
 // TokenVerifier is implemented by *signin.Verifier.
@@ -47,8 +46,6 @@ type Config struct {
 	LeaseTerm time.Duration
 	// EvictionDelay is the time from a revocation until the service proposes removing stale leaves.
 	EvictionDelay time.Duration
-	// SweepInterval is the period at which abandoned intents are resolved and expired rows deleted.
-	SweepInterval time.Duration
 	Metrics       *Metrics
 	Logger        *slog.Logger
 }
@@ -57,7 +54,6 @@ type Config struct {
 func NewFactory(config Config) shard.ServiceFactory {
 	config.LeaseTerm = cmp.Or(config.LeaseTerm, DefaultLeaseTerm)
 	config.EvictionDelay = cmp.Or(config.EvictionDelay, DefaultEvictionDelay)
-	config.SweepInterval = cmp.Or(config.SweepInterval, DefaultSweepInterval)
 	config.Metrics = cmp.Or(config.Metrics, NewMetrics())
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.PublishUpdate == nil {

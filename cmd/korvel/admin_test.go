@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/internal/localcluster"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+type adminHarness struct {
+	*testing.T
+	*fixture.Fixture
+	ctx context.Context
+}
+
+func (h adminHarness) requireNoError(err error) {
+	h.Helper()
+	if err != nil {
+		h.Fatal(err)
+	}
+}
+
+func getAdminExitCode(err error) int {
+	if coded, found := errors.AsType[exitCodeError](err); found {
+		return coded.ExitCode()
+	} else if err != nil {
+		return 1
+	}
+	return 0
+}
+
+func (h adminHarness) runAdmin(expectedExitCode int, expectedPattern string, arguments ...string) string {
+	h.Helper()
+	var output strings.Builder
+	root := newRootCommand()
+	root.SetOut(&output)
+	root.SetErr(h.Output())
+	root.SetArgs(append([]string{"admin", "--profile", h.Cluster.ProfilePath()}, arguments...))
+	err := root.ExecuteContext(h.ctx)
+	h.Logf("korvel admin %q: %v\n%s", arguments, err, &output)
+	if getAdminExitCode(err) != expectedExitCode || !regexp.MustCompile(expectedPattern).MatchString(output.String()) {
+		h.Fatalf("exit code is %d, expected %d and output that matches %q", getAdminExitCode(err), expectedExitCode, expectedPattern)
+	}
+	return output.String()
+}
+
+// createUser enrols a laptop and returns the user's phone.
+func (h adminHarness) createUser(user string) *fixture.Device {
+	laptop, err := h.StartDevice(h.ctx, device.Enrol, h.BuildConfig(user, "laptop"))
+	h.requireNoError(err)
+	phone, err := h.StartDevice(h.ctx, laptop.LinkSibling, h.BuildConfig(user, "phone\u202e"))
+	h.requireNoError(err)
+	return phone
+}
+
+func writeRevocationFile(t *testing.T, content string) string {
+	path := filepath.Join(t.TempDir(), "devices.csv")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestAdminCommands(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	running, err := fixture.Start(ctx, localcluster.Options{})
+	h := adminHarness{t, running, ctx}
+	h.requireNoError(err)
+	defer func() { h.requireNoError(h.Close()) }()
+	kofi, ama := h.createUser("kofi"), h.createUser("ama")
+	group, err := kofi.CreateGroupWith(ctx, "ama")
+	h.requireNoError(err)
+	h.requireNoError(ama.SyncGroup(ctx, group))
+	h.requireNoError(h.Cluster.WaitHealthy(ctx))
+
+	t.Setenv(adminTokenVariable, "expired")
+	h.runAdmin(adminExitDenied, "^$", "users")
+	t.Setenv(adminTokenVariable, h.runAdmin(0, `^\S+\n$`, "login"))
+	h.runAdmin(0, "shards are healthy", "health")
+	h.runAdmin(0, "^ama\nkofi\n$", "users")
+	h.runAdmin(0, `"phone\\u202e" +active`, "devices", "kofi")
+	h.runAdmin(0, `"key":"`+kofi.ID().String(), "devices", "kofi", "--json")
+	h.runAdmin(adminExitNotFound, "^$", "status", "kofi", "laptop")
+	h.runAdmin(adminExitInvalid, "^$", "revoke", "kofi")
+
+	kofi.Disconnect()
+	h.runAdmin(0, "locked out", "revoke", "kofi", "laptop")
+	h.runAdmin(adminExitIncomplete, group.String()+" +awaiting sibling", "status", "kofi")
+	h.runAdmin(0, "^kofi\n$", "users", "--pending")
+	kofi.Connect()
+	h.runAdmin(0, `"done":true.*"refreshed_count":1`, "status", "kofi", "--watch", "--json")
+
+	h.requireNoError(h.Cluster.Nodes()[0].Kill())
+	path := writeRevocationFile(t, "absent,laptop\nama,laptop\nkofi,laptop\n")
+	h.runAdmin(adminExitNotFound, "absent.*failed.*\nama.*done.*\nkofi.*done", "revoke", "--file", path, "--watch")
+	h.runAdmin(adminExitInvalid, "^$", "deactivate", "kofi")
+	h.runAdmin(0, "deactivated", "deactivate", "kofi", "--yes")
+	h.runAdmin(0, "deactivated +administrator admin", "audit", "kofi")
+
+	h.requireNoError(h.Cluster.Nodes()[1].Kill())
+	h.requireNoError(h.Cluster.Nodes()[2].Kill())
+	h.runAdmin(adminExitUnavailable, "^$", "health")
+}
+
+func TestRevocationFileFormats(t *testing.T) {
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("kofi,laptop\r\n")
+	for _, content := range []string{"kofi,laptop", "\ufeffUser,Device\r\n\r\n  \r\nkofi , \"laptop\"\r\n,\r\n", utf16} {
+		targets, err := readRevocationFile(writeRevocationFile(t, content))
+		if err != nil || len(targets) != 1 || *targets[0] != (revocationTarget{user: "kofi", selector: "laptop"}) {
+			t.Errorf("file %q gave targets %v and error %v, expected kofi's laptop", content, targets, err)
+		}
+	}
+	for content, expected := range map[string]string{"kofi,laptop\nama;laptop": ":2: expected two", "kofi,": ":1: expected two", "\n": "lists no device"} {
+		if _, err := readRevocationFile(writeRevocationFile(t, content)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("file %q gave error %v, expected %q", content, err, expected)
+		}
+	}
+}
+
+func TestDeviceSelectorMustBeUnambiguous(t *testing.T) {
+	devices := []*korvelv1.Device{
+		{Key: []byte("jjjjj"), Name: "laptop", State: korvelv1.Device_REVOKED}, {Key: []byte("kkkkk"), Name: "Laptop"}, {Key: []byte("lllll"), Name: "6b6b6b6b6b"},
+	}
+	for selector, expected := range map[string]int{"laptop": adminExitInvalid, "6b": adminExitNotFound, "6B6B6B6B": 0, "6b6b6b6b6b": 0} {
+		if key, err := selectDeviceKey(devices, selector); getAdminExitCode(err) != expected || err == nil && string(key) != "kkkkk" {
+			t.Errorf("selector %q gave key %x and error %v, expected exit code %d", selector, key, err, expected)
+		}
+	}
+}
