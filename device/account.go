@@ -53,8 +53,8 @@ type account struct {
 	doneCount uint64
 	// epochsDeadline is until when the device waits for missed epochs after an inner resync.
 	epochsDeadline time.Time
-	// transferSequence is the latest record in which a sibling sent its epochs.
-	transferSequence uint64
+	// displacedTransfer is the unsent result of adoptSiblingResync.
+	displacedTransfer []byte
 }
 
 func (a *account) call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
@@ -200,7 +200,7 @@ func (a *account) applySyncResponse(response *korvelv1.Response) (isComplete boo
 	}
 	a.mutex.Lock()
 	if len(update.Records) > 0 && update.Records[0].Sequence > a.stored.Sequence+1 {
-		a.stored.Sequence, a.stored.InnerIsLost = update.Records[0].Sequence-1, true
+		a.stored.Sequence, a.stored.InnerIsLost, a.stored.SkippedEpochId = update.Records[0].Sequence-1, true, nil
 	}
 	a.mutex.Unlock()
 	return a.applyUpdate(update, response.Generations)

@@ -27,8 +27,9 @@ type Position struct {
 
 // commitPlan is the content of a commit. The zero value updates the own leaf.
 type commitPlan struct {
-	add    []*mls.KeyPackage
-	remove []string
+	add       []*mls.KeyPackage
+	remove    []string
+	needsPath bool
 	// isObsolete, if set, cancels the commit when another one has had its effect.
 	isObsolete func(groupView) bool
 }
@@ -101,7 +102,8 @@ func (g *group) attemptCommit(ctx context.Context, plan commitPlan, conflict *ko
 		return err
 	}
 	a, view := g.device.account, g.getView()
-	if len(plan.add) > 0 && len(plan.remove) == 0 && view.repairTime == 0 && view.revocationCount >= a.revocationCount.Load() {
+	onlyAdds := len(plan.add) > 0 && len(plan.remove) == 0 && !plan.needsPath
+	if onlyAdds && view.repairTime == 0 && view.revocationCount >= a.revocationCount.Load() {
 		if err = attempt(generation{}); hasCode(err, korvelv1.Error_STALE_CREDENTIAL) {
 			err = a.sync(ctx)
 		}

@@ -156,7 +156,8 @@ func (d *Device) publish(changes []store.Change, events []Event) {
 }
 
 // Receive waits for the next event. An event is returned only once it is durable together with the
-// state that decrypted it, and is returned again after a restart until it is acknowledged.
+// state that decrypted it, and is returned again after a restart until it is acknowledged. ctx
+// ends only the wait on an empty inbox, so calls with a cancelled ctx drain the inbox.
 func (d *Device) Receive(ctx context.Context) (Event, error) {
 	for {
 		changed := d.inbox.changed.getChannel()
@@ -165,7 +166,7 @@ func (d *Device) Receive(ctx context.Context) (Event, error) {
 			return Event{}, err
 		}
 		if isFound {
-			event, err := d.readEvent(ctx, entry)
+			event, err := d.readEvent(entry)
 			if d.inbox.finishRead(entry, err == nil) {
 				return event, err
 			}
@@ -201,11 +202,11 @@ func (i *inbox) finishRead(entry inboxEntry, wasRead bool) bool {
 	return isFirst
 }
 
-func (d *Device) readEvent(ctx context.Context, entry inboxEntry) (Event, error) {
+func (d *Device) readEvent(entry inboxEntry) (Event, error) {
 	if entry.event != nil {
 		return *entry.event, nil
 	}
-	if err := entry.batch.wait(ctx); err != nil {
+	if err := entry.batch.wait(context.Background()); err != nil {
 		return Event{}, err
 	}
 	value, err := d.writer.get(formatInboxKey(entry.index))

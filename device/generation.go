@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/credential"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
@@ -34,7 +35,7 @@ func (a *account) useGeneration(ctx context.Context, operationType virtualclient
 			return err
 		}
 		err = use(next)
-		if !isAnyError(err, errAccountBehind, virtualclient.ErrGenerationConsumed) && !hasCode(err, korvelv1.Error_STALE_CREDENTIAL) {
+		if !isAnyError(err, errAccountBehind, credential.ErrInvalidSuccessor, virtualclient.ErrGenerationConsumed) && !hasCode(err, korvelv1.Error_STALE_CREDENTIAL) {
 			return err
 		}
 		if err := errors.Join(a.sync(ctx), sleep(ctx, computeBackoff(attemptCount, maxConflictDelay))); err != nil {
@@ -87,7 +88,7 @@ func (a *account) takeReservedGeneration(operationType virtualclient.OperationTy
 
 // findRanges returns the first usable range of operationType, and the size of all such ranges.
 func (a *account) findRanges(operationType virtualclient.OperationType) (first *korvelv1.GenerationRange, count uint32) {
-	if !a.hasCurrentCredential() {
+	if !a.hasCurrentCredential() || a.stored.InnerIsLost {
 		return nil, 0
 	}
 	for _, reserved := range slices.Backward(a.ranges) {

@@ -207,6 +207,14 @@ func (g *group) getApplicableRecords() []*korvelv1.Record {
 	return g.queue[:count]
 }
 
+// getQueuedSequence returns the sequence that the cursor reaches without a fetch.
+func (g *group) getQueuedSequence() uint64 {
+	if records := g.getApplicableRecords(); len(records) > 0 {
+		return records[len(records)-1].Sequence
+	}
+	return g.getView().sequence
+}
+
 // schedule starts the background work that the view calls for. It does not block.
 func (g *group) schedule() {
 	d, view := g.device, g.getView()

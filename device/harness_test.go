@@ -102,8 +102,11 @@ func (h *harness) reopenDevice(d *fixture.Device, source store.Store) *fixture.D
 	if err := d.Close(); !errors.Is(err, errCrash) {
 		h.requireNoError(err)
 	}
-	open := func(_ context.Context, config device.Config) (*device.Device, error) { return device.Open(config) }
-	return h.startDevice(open, d.User(), withStore(source))
+	return h.startDevice(openDevice, d.User(), withStore(source))
+}
+
+func openDevice(_ context.Context, config device.Config) (*device.Device, error) {
+	return device.Open(config)
 }
 
 func withStore(source store.Store) option {

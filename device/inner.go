@@ -15,10 +15,6 @@ import (
 	"korvel.example/korvel/virtualclient"
 )
 
-// missedEpochsTimeout is how long, after an inner resync, records of unknown derivation epochs wait
-// for a sibling to send those epochs. Afterwards their groups resync and report a gap.
-const missedEpochsTimeout = 5 * time.Second
-
 func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 	d := c.device
 	switch record.Kind {
@@ -37,7 +33,7 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 		// A transfer that was sealed in an earlier inner epoch fails here, and is sent again.
 		if transfer, err := c.inner.OpenTransfer(record.Body); err == nil {
 			d.keyring.ApplyTransfer(transfer)
-			c.stored.OwesEpochs, c.epochsDeadline, c.transferSequence = false, time.Time{}, record.Sequence
+			c.stored.OwesEpochs, c.epochsDeadline, c.displacedTransfer = false, time.Time{}, nil
 		}
 	}
 	return nil
@@ -61,11 +57,16 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 		// A linked device starts reading before the commit that added it.
 		return nil
 	}
-	if bytes.Equal(record.DeviceKey, id[:]) {
+	isResync := message.Public.Sender.Type == mls.SenderNewMemberCommit
+	if isResync && bytes.Equal(record.DeviceKey, id[:]) {
+		if !c.stored.InnerIsLost && c.inner.Group().Tree().MemberCount() > 1 {
+			c.epochsDeadline = time.Now().Add(missedEpochsTimeout)
+		}
 		// Another copy of the store made it. Resyncing at once would displace that copy, without end.
 		c.stored.InnerIsLost, c.stored.IsDisplaced = true, true
 	}
 	if c.stored.InnerIsLost {
+		c.skipInnerCommit(record)
 		return nil
 	}
 	transition, err := c.inner.ProcessCommit(message)
@@ -78,10 +79,11 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 		return err
 	case err != nil:
 		c.device.config.Logger.Warn("inner commit is unusable", "sequence", record.Sequence, "error", err)
-		c.stored.InnerIsLost = true
+		c.skipInnerCommit(record)
 		return nil
+	case isResync:
+		return c.adoptSiblingResync(transition, record)
 	}
-	c.stored.OwesEpochs = c.stored.OwesEpochs || message.Public.Sender.Type == mls.SenderNewMemberCommit
 	return c.adoptTransition(transition, record)
 }
 
@@ -168,24 +170,7 @@ func (a *account) maintainInnerGroup(ctx context.Context) error {
 	} else if err := a.ensureCredential(ctx); err != nil {
 		return err
 	}
-	message, err := a.sealOwedEpochs()
-	if message == nil {
-		return err
-	}
-	request := &korvelv1.InnerMessageRequest{Message: message}
-	if _, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_InnerMessage{InnerMessage: request}}); err != nil {
-		return err
-	}
-	return a.sync(ctx)
-}
-
-func (a *account) sealOwedEpochs() ([]byte, error) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if !a.stored.OwesEpochs || !a.hasCurrentCredential() {
-		return nil, nil
-	}
-	return a.inner.SealTransfer(a.device.keyring.BeginTransfer())
+	return a.sendOwedEpochs(ctx)
 }
 
 // ensureCredential makes the device a current member of an inner group with no revoked leaf. The
@@ -199,6 +184,9 @@ func (a *account) ensureCredential(ctx context.Context) (err error) {
 			return nil
 		} else if err = sleep(ctx, computeBackoff(attemptCount-1, maxConflictDelay)); err != nil {
 			return err
+		} else if isLost && isCurrent {
+			// A transfer that is on its way is sealed in the inner epoch that a resync leaves.
+			err = errors.Join(a.waitForEpochs(ctx), a.resyncInnerGroup(ctx))
 		} else if isLost {
 			err = a.resyncInnerGroup(ctx)
 		} else {
@@ -260,7 +248,14 @@ func (a *account) attemptInnerCommit(ctx context.Context, change virtualclient.I
 	if request == nil || err != nil {
 		return false, err
 	}
-	return a.submitInnerCommit(ctx, request)
+	isAccepted, err = a.submitInnerCommit(ctx, request)
+	if change.Add == nil && hasCode(err, korvelv1.Error_INVALID_ARGUMENT) {
+		// The device's inner group is not the account's: its Welcome was for a fork.
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.stored.InnerIsLost = true
+	}
+	return isAccepted, err
 }
 
 // submitInnerCommit sends the pending commit and applies the account's log past the outcome.
@@ -284,85 +279,4 @@ func (a *account) submitInnerCommit(ctx context.Context, request *korvelv1.Inner
 		return true, a.sync(ctx)
 	}
 	return true, nil
-}
-
-// resyncInnerGroup makes one attempt to replace the device's inner leaf by external commit.
-func (a *account) resyncInnerGroup(ctx context.Context) error {
-	response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetInnerGroup{GetInnerGroup: &korvelv1.GetInnerGroupRequest{}}})
-	if err != nil {
-		return err
-	}
-	info, err := mls.ParseGroupInfo(response.GetGroupInfo().GetGroupInfo())
-	if err != nil {
-		return err
-	}
-	// The revocations may have been in an expired part of the log.
-	devices, err := a.device.ListDevices(ctx)
-	if err != nil {
-		return err
-	}
-	tree, err := mls.ParseTree(virtualclient.InnerConfig(), &info.Context, response.GetGroupInfo().GetTree())
-	if err != nil {
-		return err
-	}
-	transition, err := virtualclient.ResyncInnerGroup(info, tree, a.device.key)
-	if err != nil {
-		return err
-	}
-	err = a.update(func() error {
-		if known := a.inner.Group().Context(); !bytes.Equal(known.GroupID, info.Context.GroupID) || info.Context.Epoch < known.Epoch {
-			return fmt.Errorf("%w: GroupInfo at epoch %d does not continue inner epoch %d", errInvalidResponse, info.Context.Epoch, known.Epoch)
-		}
-		for _, device := range devices {
-			if device.State == korvelv1.Device_REVOKED && device.RevocationCount > a.credential.RevocationCount {
-				a.stored.RevokedKeys = append(a.stored.RevokedKeys, device.Key)
-			} else if device.State == korvelv1.Device_ACTIVE && !bytes.Equal(device.Key, a.device.getPublicKey()) {
-				a.epochsDeadline = time.Now().Add(missedEpochsTimeout)
-			}
-		}
-		a.stored.OwesEpochs = false
-		return a.setPending(transition)
-	})
-	if err == nil {
-		_, err = a.submitInnerCommit(ctx, buildInnerCommitRequest(transition))
-	}
-	return err
-}
-
-// syncEpochs obtains every derivation epoch and KeyPackage that the device can still get.
-func (a *account) syncEpochs(ctx context.Context) error {
-	if err := a.sync(ctx); err != nil {
-		return err
-	}
-	sequence := readLocked(a, func() uint64 { return a.stored.Sequence })
-	for resyncCount := 0; ; {
-		changed := a.changed.getChannel()
-		if readLocked(a, func() bool { return a.stored.InnerIsLost && a.transferSequence <= sequence }) && !a.device.config.DisableRefresh {
-			// Another copy of the store can displace this one again before the epochs arrive.
-			resyncCount++
-			if err := errors.Join(sleep(ctx, computeBackoff(2*resyncCount-1, maxRetryDelay)), a.rejoinInnerGroup(ctx, sequence)); err != nil {
-				return err
-			}
-			continue
-		}
-		select {
-		case <-changed:
-		case <-time.After(time.Until(readLocked(a, func() time.Time { return a.epochsDeadline }))):
-			return nil
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
-}
-
-// rejoinInnerGroup is ensureCredential, unless a sibling has sent its epochs after sequence.
-func (a *account) rejoinInnerGroup(ctx context.Context, sequence uint64) error {
-	if err := a.operationMutex.lock(ctx); err != nil {
-		return err
-	}
-	defer a.operationMutex.unlock()
-	if readLocked(a, func() bool { return a.transferSequence > sequence }) {
-		return nil
-	}
-	return a.ensureCredential(ctx)
 }

@@ -81,7 +81,9 @@ func isGone(err error) bool {
 }
 
 func (g *group) downloadJoin(ctx context.Context, view groupView) (*joinedState, error) {
-	request := &korvelv1.GetJoinRequest{OmitTree: g.device.mlsConfig.Cache != nil || !view.needsJoin()}
+	// The tree comes with the reply, which saves a round trip, only if it is likely to be used.
+	needsTree := g.device.mlsConfig.Cache == nil && view.needsJoin() && !view.isStale(g.device.account.revocationCount.Load())
+	request := &korvelv1.GetJoinRequest{OmitTree: !needsTree}
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetJoin{GetJoin: request}})
 	if err != nil {
 		return nil, err

@@ -19,6 +19,8 @@ const maxClaimsPerUser = 4
 type Change struct {
 	Add    []*KeyPackage
 	Remove []string
+	// UpdateLeaf gives an update path to a commit that only adds. Every other commit has one.
+	UpdateLeaf bool
 }
 
 // missingLeafError reports that user has no leaf in group.
@@ -41,7 +43,7 @@ func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Positio
 	if slices.Contains(change.Remove, d.User()) {
 		return Position{}, fmt.Errorf("%w: user %q cannot remove their own leaf; use LeaveGroup", ErrInvalidArgument, d.User())
 	}
-	g, plan := d.getOrAddGroup(id), commitPlan{remove: slices.Compact(slices.Sorted(slices.Values(change.Remove)))}
+	g, plan := d.getOrAddGroup(id), commitPlan{needsPath: change.UpdateLeaf, remove: slices.Compact(slices.Sorted(slices.Values(change.Remove)))}
 	for index, claimed := range change.Add {
 		if claimed == nil {
 			return Position{}, fmt.Errorf("%w: Change.Add[%d] is nil", ErrInvalidArgument, index)

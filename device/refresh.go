@@ -3,10 +3,12 @@ package device
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/device/transport"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
@@ -130,21 +132,41 @@ func (g *group) refreshLeaf(ctx context.Context) error {
 
 // attemptRefresh makes one attempt in the cheapest way, whose cost does not depend on the backlog.
 func (g *group) attemptRefresh(ctx context.Context, previous attemptResult, usesState bool) (attemptResult, error) {
-	d, view := g.device, g.getView()
-	if usesState && view.needsJoin() {
+	view := g.getView()
+	if usesState && view.status != statusLost && view.needsJoin() {
 		return attemptResult{}, g.join(ctx)
+	} else if !usesState || view.status != statusActive {
+		return g.attemptResync(ctx)
+	} else if err := sleep(ctx, computeConflictDelay(previous.conflict, 0)); err != nil {
+		return attemptResult{}, err
 	}
-	availableSequence := view.sequence + uint64(len(g.getApplicableRecords()))
-	if !usesState || view.status != statusActive || view.head-min(availableSequence, view.head) > d.config.MaxReplayRecords {
+	isCurrent, err := g.replayShortBacklog(ctx)
+	if err != nil || !g.getView().isStale(g.device.refresher.enabledCount.Load()) {
+		return attemptResult{}, err
+	} else if !isCurrent {
 		return g.attemptResync(ctx)
 	}
-	if err := sleep(ctx, computeConflictDelay(previous.conflict, 0)); err != nil {
-		return attemptResult{}, err
-	}
-	if err := g.catchUp(ctx); err != nil || !g.getView().isStale(d.refresher.enabledCount.Load()) {
-		return attemptResult{}, err
-	}
 	return g.attemptCommit(ctx, commitPlan{}, previous.conflict)
+}
+
+// replayShortBacklog applies the known log if that takes at most one fetch of few records and bytes.
+func (g *group) replayShortBacklog(ctx context.Context) (isCurrent bool, err error) {
+	view := g.getView()
+	if queuedSequence := g.getQueuedSequence(); queuedSequence < view.head {
+		if view.head-queuedSequence > g.device.config.MaxReplayRecords {
+			return false, nil
+		}
+		request := &korvelv1.FetchRequest{AfterSequence: queuedSequence, UseReplayLimit: true}
+		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+		g.enqueue(response.GetFetch().GetHeadSequence(), response.GetFetch().GetRecords(), math.MaxInt)
+		if err != nil || g.getQueuedSequence() < view.head {
+			return false, err
+		}
+	}
+	for err == nil && len(g.getApplicableRecords()) > 0 && g.getView().sequence < view.head {
+		err = g.applyQueue(ctx)
+	}
+	return true, err
 }
 
 // waitUntilResumed waits until this connection has read the account and the groups' heads.

@@ -89,6 +89,11 @@ func (m *Account) CloneVT() *Account {
 		}
 		r.EpochSeenUnixMs = tmpContainer
 	}
+	if rhs := m.SkippedEpochId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SkippedEpochId = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -277,6 +282,15 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SkippedEpochId) > 0 {
+		i -= len(m.SkippedEpochId)
+		copy(dAtA[i:], m.SkippedEpochId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SkippedEpochId)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.LacksCredential {
 		i--
@@ -848,6 +862,10 @@ func (m *Account) SizeVT() (n int) {
 	}
 	if m.LacksCredential {
 		n += 3
+	}
+	l = len(m.SkippedEpochId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1626,6 +1644,40 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksCredential = bool(v != 0)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedEpochId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SkippedEpochId = append(m.SkippedEpochId[:0], dAtA[iNdEx:postIndex]...)
+			if m.SkippedEpochId == nil {
+				m.SkippedEpochId = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
