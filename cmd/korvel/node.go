@@ -1,20 +1,46 @@
 package main
 
 import (
+	"cmp"
+	"io"
+
+	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
 	"korvel.example/korvel/internal/node"
 )
 
 func newNodeCommand() *cobra.Command {
-	var configPath string
+	var configPath, dataDirectory, runtimeDirectory string
+	var printConfig bool
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run one delivery node",
 		Long:  "Run one delivery node. SIGTERM stops it gracefully. SIGHUP reloads its certificates and keys.",
 		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return node.Run(command.Context(), configPath) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := node.LoadConfig(configPath)
+			if err != nil {
+				return err
+			}
+			config.DataDirectory = cmp.Or(dataDirectory, config.DataDirectory)
+			config.RuntimeDirectory = cmp.Or(runtimeDirectory, config.RuntimeDirectory)
+			if printConfig {
+				return printNodeConfig(command.OutOrStdout(), config)
+			}
+			return node.Run(command.Context(), config)
+		},
 	}
 	command.Flags().StringVar(&configPath, "config", "/etc/korvel/node.toml", "configuration `file`")
+	command.Flags().StringVar(&dataDirectory, "data-directory", "", "override data_directory")
+	command.Flags().StringVar(&runtimeDirectory, "runtime-directory", "", "override runtime_directory")
+	command.Flags().BoolVar(&printConfig, "print-config", false, "validate the configuration, print it as it was read and exit")
 	return command
+}
+
+func printNodeConfig(output io.Writer, config *node.Config) error {
+	if config.SignIn.ClientSecret != "" {
+		config.SignIn.ClientSecret = "REDACTED"
+	}
+	return toml.NewEncoder(output).Encode(config)
 }

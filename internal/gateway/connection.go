@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	mathrand "math/rand/v2"
 
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -17,6 +19,7 @@ const authenticationBytes = 28 << 10
 
 var (
 	errMalformedFrame = errors.New("malformed ClientFrame")
+	errHelloOutdated  = errors.New("the service's keys have changed: reconnect")
 	errSlowReader     = errors.New("the client reads too slowly")
 	errShuttingDown   = errors.New("the node is shutting down")
 )
@@ -58,11 +61,17 @@ func (g *Gateway) ServeStream(stream Stream) error {
 	c.outbox.connection = c
 	defer c.outbox.close()
 	rand.Read(c.challenge[:])
+	generation := *g.generation.Load()
 	hello := g.buildHello()
 	hello.Challenge, hello.NodeId = c.challenge[:], uint64(g.router.NodeID())
 	c.outbox.sendField(fieldHello, encodeMessage(hello), nil)
 	go c.readFrames()
-	<-c.ctx.Done()
+	select {
+	case <-c.ctx.Done():
+	case <-generation:
+		shard.SleepContext(c.ctx, mathrand.N(connectionExpiryPeriod))
+		c.cancel(errHelloOutdated)
+	}
 	return context.Cause(c.ctx)
 }
 

@@ -21,7 +21,10 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-const readinessTimeout = 500 * time.Millisecond
+const (
+	readinessTimeout       = 500 * time.Millisecond
+	connectionExpiryPeriod = 10 * time.Minute
+)
 
 // Config configures a Gateway.
 type Config struct {
@@ -53,6 +56,8 @@ type Gateway struct {
 	groupTables   []*groupTable
 	shardUsage    map[shard.ID]*usage
 
+	// generation is closed and replaced by ExpireConnections.
+	generation atomic.Pointer[chan struct{}]
 	isDraining atomic.Bool
 	admission  admission
 	// sessionSetupUsage gives authentications and subscriptions together the budget of one shard.
@@ -72,6 +77,7 @@ func Start(config Config) *Gateway {
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.admission.maxBytes, g.admission.seed = g.limits.MaxRequestBytes, maphash.MakeSeed()
 	g.metrics = newMetrics()
+	g.generation.Store(new(make(chan struct{})))
 	for _, id := range g.layout.ListShards(shard.KindAccount) {
 		l := &lease{gateway: g, id: id, wake: make(wakeSignal, 1), sessions: map[string][]*session{}}
 		table := &accountTable{topics: map[string][]*session{}}
@@ -147,6 +153,9 @@ func (g *Gateway) CheckReadiness(ctx context.Context) error {
 	}
 	return nil
 }
+
+// ExpireConnections ends each current connection at a random time within connectionExpiryPeriod.
+func (g *Gateway) ExpireConnections() { close(*g.generation.Swap(new(make(chan struct{})))) }
 
 // Drain refuses new connections and requests, and waits until the responses to earlier requests
 // are queued or ctx ends.

@@ -34,6 +34,7 @@ func newMetrics() *metrics {
 		}, []string{"request"}),
 		requestDurations: map[*requestKind]prometheus.Observer{},
 	}
+	m.shedRequests.WithLabelValues("node") // exports the metric before the first refusal
 	for _, kind := range requestKinds {
 		if kind != nil && kind.destination != destinationGateway {
 			m.requestDurations[kind] = m.durations.WithLabelValues(string(kind.name))

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 
+	"korvel.example/korvel/internal/deployment"
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/profile"
@@ -177,7 +178,7 @@ func (c *Cluster) Directory() string { return c.options.Directory }
 
 // SecretsDirectory returns the directory of the cluster's authority and service keys.
 func (c *Cluster) SecretsDirectory() pki.Directory {
-	return pki.Directory(filepath.Join(c.Directory(), "secrets"))
+	return deployment.Directory(c.Directory()).GetSecrets()
 }
 
 // CACertificatePath returns the file of the authorities that sign the nodes' certificates.
@@ -197,7 +198,7 @@ func (c *Cluster) Profile() profile.Profile {
 }
 
 // ProfilePath returns the file that holds Profile as of Start.
-func (c *Cluster) ProfilePath() string { return filepath.Join(c.Directory(), profile.FileName) }
+func (c *Cluster) ProfilePath() string { return deployment.Directory(c.Directory()).GetProfilePath() }
 
 // SignIn returns a function that issues ID tokens of user without a network call.
 func (c *Cluster) SignIn(user string) func(ctx context.Context, nonce string) (string, error) {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"korvel.example/korvel/internal/deployment"
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/signin"
@@ -59,10 +60,11 @@ func (c *Cluster) appendNode(gatewayOnly bool) (*Node, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	id := len(c.nodes) + 1
-	directory := filepath.Join(c.Directory(), fmt.Sprintf("node-%d", id))
+	configPath := deployment.Directory(c.Directory()).GetConfigPath(shard.NodeID(id))
+	directory := filepath.Dir(configPath)
 	n := &Node{
 		ID: shard.NodeID(id), Directory: directory, cluster: c, gatewayOnly: gatewayOnly,
-		ConfigPath: filepath.Join(directory, "node.toml"), LogPath: filepath.Join(directory, "node.log"), DataDirectory: filepath.Join(directory, "data"),
+		ConfigPath: configPath, LogPath: filepath.Join(directory, "node.log"), DataDirectory: filepath.Join(directory, "data"),
 	}
 	var listen node.ListenConfig
 	switch previous, err := node.LoadConfig(n.ConfigPath); {

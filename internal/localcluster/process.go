@@ -37,7 +37,10 @@ func RunNodeIfRequested() {
 		os.Exit(1)
 	}()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := node.Run(ctx, configPath)
+	config, err := node.LoadConfig(configPath)
+	if err == nil {
+		err = node.Run(ctx, config)
+	}
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "korvel:", err)

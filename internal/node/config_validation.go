@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"korvel.example/korvel/internal/signin"
 )
 
 // Validate reports every missing or malformed key. The cluster checks the rest when it starts.
@@ -34,6 +36,7 @@ func (c *Config) Validate() error {
 	require(c.TLS.CertificateFile != "" || c.TLS.KeyFile == "", "tls.certificate_file")
 	require(c.TLS.CertificateFile == "" || c.TLS.KeyFile != "", "tls.key_file")
 	require(len(c.Cluster.InitialMembers) > 0, "cluster.initial_members")
+	require(c.hasDialableAddress(), "cluster.advertise_address, on a joining node whose listen.peer names no host,")
 	checkAddress(c.Listen.Client, "listen.client")
 	checkAddress(c.Listen.Peer, "listen.peer")
 	checkAddress(c.Listen.Operations, "listen.operations")
@@ -44,7 +47,19 @@ func (c *Config) Validate() error {
 		require(member.Address != "", key)
 		checkAddress(member.Address, key)
 	}
-	return errors.Join(problems...)
+	if len(problems) > 0 {
+		return errors.Join(problems...)
+	}
+	if _, err := signin.NewVerifier(c.SignIn.buildVerifierConfig()); err != nil {
+		return fmt.Errorf("sign_in: %w", err)
+	}
+	return nil
+}
+
+func (c *Config) hasDialableAddress() bool {
+	host, _, _ := net.SplitHostPort(c.Listen.Peer)
+	return c.Cluster.AdvertiseAddress != "" || host != "" && !net.ParseIP(host).IsUnspecified() ||
+		slices.ContainsFunc(c.Cluster.InitialMembers, func(member Member) bool { return member.ID == c.NodeID })
 }
 
 // findNegativeValues returns an error for each negative number or duration in value, whose key is key.

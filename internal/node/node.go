@@ -48,23 +48,19 @@ type node struct {
 	serveErrors    chan error
 }
 
-// Run runs the node that the file configPath describes, until ctx ends or the node fails. It logs
+// Run runs a node until ctx ends or the node fails. It logs
 // JSON to standard error, and reloads certificates and keys on SIGHUP.
-func Run(ctx context.Context, configPath string) (err error) {
+func Run(ctx context.Context, config *Config) (err error) {
 	reloads := make(chan os.Signal, 1)
 	signal.Notify(reloads, syscall.SIGHUP)
 	defer signal.Stop(reloads)
-	config, err := LoadConfig(configPath)
-	if err != nil {
-		return err
-	}
 	n := &node{config: config, accountMetrics: accountservice.NewMetrics(), serveErrors: make(chan error, 3)}
 	n.logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))
 	if err := n.secrets.reload(config); err != nil {
 		return err
 	}
 	if n.signIn, err = signin.NewVerifier(config.SignIn.buildVerifierConfig()); err != nil {
-		return fmt.Errorf("%s: sign_in: %w", configPath, err)
+		return err
 	}
 	if n.member, err = cluster.Start(n.buildClusterConfig(ctx)); err != nil {
 		return err
@@ -87,13 +83,22 @@ func (n *node) waitForExit(ctx context.Context, reloads <-chan os.Signal) error 
 		case err := <-n.serveErrors:
 			return err
 		case <-reloads:
-			if err := n.secrets.reload(n.config); err != nil {
-				n.logger.Error("reloading secrets failed, the previous ones stay in use", "error", err)
-			} else {
-				n.logger.Info("secrets reloaded")
-			}
+			n.reloadSecrets()
 		}
 	}
+}
+
+func (n *node) reloadSecrets() {
+	previousIssuer := n.secrets.Load().keys.Issuer
+	if err := n.secrets.reload(n.config); err != nil {
+		n.logger.Error("reloading secrets failed, the previous ones stay in use", "error", err)
+		return
+	}
+	if !previousIssuer.Equal(n.secrets.Load().keys.Issuer) {
+		// Devices learn the key of the next rotation from the Hello of a new connection.
+		n.gateway.ExpireConnections()
+	}
+	n.logger.Info("secrets reloaded")
 }
 
 func (c SignInConfig) buildVerifierConfig() signin.Config {
@@ -103,8 +108,8 @@ func (c SignInConfig) buildVerifierConfig() signin.Config {
 	}
 }
 
-// ConvertMembers returns members as the cluster package's type.
-func ConvertMembers(members []Member) (converted []cluster.Member) {
+// convertMembers returns members as the cluster package's type.
+func convertMembers(members []Member) (converted []cluster.Member) {
 	for _, member := range members {
 		converted = append(converted, cluster.Member(member))
 	}
@@ -122,7 +127,7 @@ func (n *node) buildClusterConfig(ctx context.Context) cluster.Config {
 		ListenAddress: c.Listen.Peer, AdvertiseAddress: c.Cluster.AdvertiseAddress, AddressOverrides: overrides,
 		TLS:           n.secrets.newPeerTLSConfig(),
 		DataDirectory: c.DataDirectory, RuntimeDirectory: c.RuntimeDirectory,
-		InitialMembers: ConvertMembers(c.Cluster.InitialMembers), SeedMembers: ConvertMembers(c.Cluster.SeedMembers),
+		InitialMembers: convertMembers(c.Cluster.InitialMembers), SeedMembers: convertMembers(c.Cluster.SeedMembers),
 		Layout:            shard.Layout{AccountShardCount: c.Cluster.AccountShards, GroupShardCount: c.Cluster.GroupShards},
 		ReplicationFactor: c.Cluster.ReplicationFactor, DeadNodeTimeout: c.Cluster.DeadNodeTimeout.Duration,
 		Tuning: shard.Tuning{

@@ -87,14 +87,21 @@ func (d Directory) ExportNodeSecrets(outputDirectory string, hosts []string) err
 			hosts = append(hosts, address.String())
 		}
 	}
-	for _, name := range []string{TrustFile, ServiceKeysFile} {
-		data, err := os.ReadFile(d.joinPath(name))
-		if err != nil {
-			return err
-		}
-		if err := WriteSecretFile(filepath.Join(outputDirectory, name), data); err != nil {
-			return err
-		}
+	if err := errors.Join(d.ExportTrust(outputDirectory), d.exportFile(ServiceKeysFile, outputDirectory)); err != nil {
+		return err
 	}
 	return authority.IssueNodeCertificate(nodePath, hosts)
+}
+
+// ExportTrust writes the current TrustFile to outputDirectory.
+func (d Directory) ExportTrust(outputDirectory string) error {
+	return d.exportFile(TrustFile, outputDirectory)
+}
+
+func (d Directory) exportFile(name, outputDirectory string) error {
+	data, err := os.ReadFile(d.joinPath(name))
+	if err != nil {
+		return err
+	}
+	return WriteSecretFile(filepath.Join(outputDirectory, name), data)
 }

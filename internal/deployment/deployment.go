@@ -1,0 +1,175 @@
+// Package deployment maintains the operator's directory of a cluster: its secrets, a client profile,
+// and one subdirectory for each node with everything to install on that node.
+package deployment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/pki"
+	"korvel.example/korvel/internal/profile"
+	"korvel.example/korvel/internal/shard"
+)
+
+const (
+	// DefaultPort is the client port. The peer, web and operations ports follow it.
+	DefaultPort    = 7400
+	maxPort        = 65535 - 3
+	configFileName = "node.toml"
+)
+
+// Host is the location of one node.
+type Host struct {
+	Name string
+	Port int
+	Zone string
+}
+
+// ParseHost parses HOST[:PORT][@ZONE]. An IPv6 address is written in brackets.
+func ParseHost(text string) (Host, error) {
+	address, zone, _ := strings.Cut(text, "@")
+	parsed, err := url.Parse("//" + address)
+	if err != nil || parsed.Host != address || parsed.Hostname() == "" {
+		return Host{}, fmt.Errorf("node %q is not HOST[:PORT][@ZONE]", text)
+	}
+	port, _ := strconv.Atoi(cmp.Or(parsed.Port(), strconv.Itoa(DefaultPort)))
+	if port < 1 || port > maxPort {
+		return Host{}, fmt.Errorf("the port of node %q is not in the range 1 to %d", text, maxPort)
+	}
+	return Host{parsed.Hostname(), port, zone}, nil
+}
+
+func (h Host) formatAddress(name string, portOffset int) string {
+	return net.JoinHostPort(name, strconv.Itoa(h.Port+portOffset))
+}
+
+func (h Host) buildListenConfig() node.ListenConfig {
+	bindHost := ""
+	if h.Name == "localhost" || net.ParseIP(h.Name).IsLoopback() {
+		bindHost = h.Name
+	}
+	return node.ListenConfig{
+		Client: h.formatAddress(bindHost, 0), Peer: h.formatAddress(bindHost, 1),
+		Web: h.formatAddress(bindHost, 2), Operations: h.formatAddress("127.0.0.1", 3),
+	}
+}
+
+// Directory is the path of a cluster's directory.
+type Directory string
+
+func (d Directory) joinPath(names ...string) string {
+	return filepath.Join(string(d), filepath.Join(names...))
+}
+
+// GetSecrets returns the directory of the authority and the service keys.
+func (d Directory) GetSecrets() pki.Directory { return pki.Directory(d.joinPath("secrets")) }
+
+// GetProfilePath returns the path of the client profile.
+func (d Directory) GetProfilePath() string { return d.joinPath(profile.FileName) }
+
+// GetConfigPath returns the path of a node's configuration. Its directory holds the node's secrets.
+func (d Directory) GetConfigPath(id shard.NodeID) string {
+	return d.joinPath(fmt.Sprintf("node-%d", id), configFileName)
+}
+
+// Create writes a new cluster whose nodes share the settings of template. d must not exist.
+func (d Directory) Create(hosts []Host, template node.Config) (err error) {
+	if err := os.Mkdir(string(d), 0o700); err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, os.RemoveAll(string(d)))
+		}
+	}()
+	signIn := template.SignIn
+	client := profile.Profile{CAFile: pki.TrustFile, IssuerURL: signIn.IssuerURL, ClientID: signIn.ClientID, IsDevelopment: signIn.AllowDevelopmentIssuer}
+	for index, host := range hosts {
+		address := host.formatAddress(host.Name, 0)
+		if slices.Contains(client.Addresses, address) {
+			return fmt.Errorf("node %s is listed twice", address)
+		}
+		client.Addresses = append(client.Addresses, address)
+		member := node.Member{ID: shard.NodeID(index + 1), Address: host.formatAddress(host.Name, 1), Zone: host.Zone}
+		template.Cluster.InitialMembers = append(template.Cluster.InitialMembers, member)
+	}
+	if err := d.GetSecrets().Create(); err != nil {
+		return err
+	}
+	for index, host := range hosts {
+		if err := d.writeNode(shard.NodeID(index+1), host, template); err != nil {
+			return err
+		}
+	}
+	return errors.Join(d.GetSecrets().ExportTrust(string(d)), client.Save(d.GetProfilePath()))
+}
+
+func (d Directory) writeNode(id shard.NodeID, host Host, config node.Config) error {
+	config.NodeID, config.Zone, config.Listen = id, host.Zone, host.buildListenConfig()
+	config.SecretsDirectory, config.Cluster.AdvertiseAddress = "", host.formatAddress(host.Name, 1)
+	if err := d.GetSecrets().ExportNodeSecrets(filepath.Dir(d.GetConfigPath(id)), []string{host.Name}); err != nil {
+		return err
+	}
+	return config.Save(d.GetConfigPath(id))
+}
+
+// loadConfigs returns the configurations of all nodes, in order of ID.
+func (d Directory) loadConfigs() (configs []*node.Config, err error) {
+	paths, _ := fs.Glob(os.DirFS(string(d)), "node-*/"+configFileName) // the pattern is valid
+	if len(paths) == 0 {
+		return nil, fmt.Errorf("%s is not a cluster directory: it has no node-*/%s", d, configFileName)
+	}
+	for _, path := range paths {
+		config, err := node.LoadConfig(d.joinPath(path))
+		if err != nil {
+			return nil, err
+		}
+		configs = append(configs, config)
+	}
+	slices.SortFunc(configs, func(a, b *node.Config) int { return cmp.Compare(a.NodeID, b.NodeID) })
+	return configs, nil
+}
+
+// AddNode writes a node with the next ID and the settings of the newest node.
+func (d Directory) AddNode(host Host, gatewayOnly bool) (shard.NodeID, error) {
+	configs, err := d.loadConfigs()
+	if err != nil {
+		return 0, err
+	}
+	template := *configs[len(configs)-1]
+	template.GatewayOnly, template.Cluster.SeedMembers = gatewayOnly, nil
+	for _, config := range configs {
+		if !config.GatewayOnly && config.Cluster.AdvertiseAddress != "" {
+			template.Cluster.SeedMembers = append(template.Cluster.SeedMembers, node.Member{ID: config.NodeID, Address: config.Cluster.AdvertiseAddress})
+		}
+	}
+	return template.NodeID + 1, d.writeNode(template.NodeID+1, host, template)
+}
+
+// RenewSecrets calls rotate, if it is not nil, and then gives every node's subdirectory the current
+// secrets and a new certificate.
+func (d Directory) RenewSecrets(rotate func(pki.Directory) error) error {
+	configs, err := d.loadConfigs()
+	if err == nil && rotate != nil {
+		err = rotate(d.GetSecrets())
+	}
+	if err != nil {
+		return err
+	}
+	for _, config := range configs {
+		if err := d.GetSecrets().ExportNodeSecrets(filepath.Dir(d.GetConfigPath(config.NodeID)), nil); err != nil {
+			return err
+		}
+	}
+	return d.GetSecrets().ExportTrust(string(d))
+}
