@@ -1,0 +1,52 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/node"
+)
+
+func TestMembershipCommands(t *testing.T) {
+	local, err := localcluster.Start(t.Context(), localcluster.Options{Configure: func(config *node.Config) {
+		config.Cluster.AccountShards, config.Cluster.GroupShards = 1, 1
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer local.Close()
+	nodes := local.Nodes()
+	// runUntil repeats a command until its output, followed by its error, contains expected.
+	runUntil := func(expected string, arguments ...string) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+			command, output := newMembershipCommand(), &strings.Builder{}
+			command.SilenceUsage, command.SilenceErrors = true, true
+			command.SetOut(output)
+			command.SetArgs(append(arguments, "--config", nodes[0].ConfigPath))
+			if fmt.Fprint(output, command.ExecuteContext(t.Context())); strings.Contains(output.String(), expected) {
+				return
+			} else if time.Now().After(deadline) {
+				t.Fatalf("%v printed %q, expected %q", arguments, output, expected)
+			}
+		}
+	}
+	runUntil("3 of 3 shards are healthy\n<nil>", "status")
+	runUntil("add a node first", "drain", "1")
+	runUntil("the cluster has no node 9", "remove", "9")
+	runUntil("expected a positive integer", "resume", "one")
+	runUntil("needs no recovery", "recover-unsafely", "group-0", "--accept-data-loss")
+
+	if err := errors.Join(nodes[1].Kill(), nodes[2].Kill(), nodes[1].EraseDisk(), nodes[2].EraseDisk(), nodes[1].Restart(), nodes[2].Restart()); err != nil {
+		t.Fatal(err)
+	}
+	runUntil("waiting for a quorum", "status")
+	runUntil("nothing was changed", "recover-unsafely", "group-0")
+	runUntil("the cluster is not healthy", "status")
+	runUntil("group-0: recovered\n<nil>", "recover-unsafely", "placement-0", "account-0", "group-0", "--accept-data-loss")
+	runUntil(`{"healthy":true`, "status", "--json")
+}
