@@ -20,7 +20,7 @@ type eventLoop struct {
 	targets         map[ID][]NodeID
 	dirty           []*replica // may have a Raft Ready
 	proposing       []*replica // have queued proposals
-	outbox          map[outboxKey][]byte
+	outbox          map[outboxKey]outboxFrame
 	stagedSnapshots map[uint64]*stagedSnapshot // by transfer ID
 	isBatching      bool                       // proposals wait for batchTimer
 	batchTimer      *time.Timer
@@ -35,7 +35,7 @@ type eventLoop struct {
 }
 
 func (l *eventLoop) initialize(logEnd uint64) {
-	l.outbox, l.appliersDone = map[outboxKey][]byte{}, map[ID]chan struct{}{}
+	l.outbox, l.appliersDone = map[outboxKey]outboxFrame{}, map[ID]chan struct{}{}
 	l.nextWrite, l.idleWrite, l.writes = &logWrite{}, &logWrite{}, make(chan *logWrite, 1)
 	l.nextWrite.batch.Reset(logEnd)
 	l.batchTimer = time.NewTimer(0)
@@ -68,6 +68,7 @@ func (h *Host) runEventLoop() {
 			h.tickReplicas()
 		}
 		h.advanceReplicas()
+		h.flushOutbox(isTick)
 	}
 }
 
@@ -88,7 +89,6 @@ func (h *Host) advanceReplicas() {
 			break
 		}
 	}
-	h.flushOutbox()
 }
 
 // appendProposals starts a replication round. A round costs CPU for each shard

@@ -20,6 +20,13 @@ type outboxKey struct {
 	lane peer.Lane
 }
 
+type outboxFrame struct {
+	payload []byte
+	// isUrgent is false while the frame has only appends without entries. No
+	// client waits for those, so they leave with the next message or tick.
+	isUrgent bool
+}
+
 func appendRaftMessage(buffer []byte, id ID, message *raftpb.Message) []byte {
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(id))
 	start := len(buffer)
@@ -82,18 +89,20 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		// Sharing a frame with the appends of other shards halves the system calls.
 		key.lane = peer.LaneReplication
 	}
-	h.loop.outbox[key] = appendRaftMessage(h.loop.outbox[key], r.id, message)
-	if len(h.loop.outbox[key]) > maxEntryBytes {
-		h.sendRaftFrame(key, h.loop.outbox[key])
+	frame := h.loop.outbox[key]
+	frame.payload = appendRaftMessage(frame.payload, r.id, message)
+	frame.isUrgent = frame.isUrgent || message.GetType() != raftpb.MsgApp || len(message.Entries) > 0
+	if h.loop.outbox[key] = frame; len(frame.payload) > maxEntryBytes {
+		h.sendRaftFrame(key, frame.payload)
 		delete(h.loop.outbox, key)
 	}
 }
 
-func (h *Host) flushOutbox() {
-	for key, payload := range h.loop.outbox {
-		if len(payload) > 0 {
-			h.sendRaftFrame(key, payload)
-			h.loop.outbox[key] = payload[:0]
+func (h *Host) flushOutbox(isTick bool) {
+	for key, frame := range h.loop.outbox {
+		if frame.isUrgent || isTick && len(frame.payload) > 0 {
+			h.sendRaftFrame(key, frame.payload)
+			h.loop.outbox[key] = outboxFrame{payload: frame.payload[:0]}
 		}
 	}
 }
