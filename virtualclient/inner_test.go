@@ -65,6 +65,19 @@ func TestResyncedSiblingReceivesMissedEpoch(t *testing.T) {
 	requireError(t, err, mls.ErrDecrypt)
 }
 
+func TestTransferOfLaterEpochIsBounded(t *testing.T) {
+	_, phone, _ := createSiblings(t)
+	previous := phone.inner
+	for _, expected := range []error{nil, ErrMalformed} {
+		phone.commitInner(t, InnerChange{})
+		sealed := mustSucceed(previous.SealTransfer(phone.keyring.BeginTransfer()))
+		_, err := previous.OpenTransfer(sealed)
+		requireError(t, err, ErrMalformed)
+		_, err = previous.OpenSuccessorTransfer(sealed)
+		requireError(t, err, expected)
+	}
+}
+
 func TestCloneCannotProcessUnstoredInnerCommit(t *testing.T) {
 	_, phone, _ := createSiblings(t)
 	_, err := phone.inner.ProcessCommit(mustSucceed(phone.inner.Commit(InnerChange{})).Commit)

@@ -84,6 +84,17 @@ func (g *InnerGroup) SealTransfer(transfer *Transfer) ([]byte, error) {
 // OpenTransfer reverses SealTransfer. It returns mls.ErrWrongEpoch unless g is
 // in the epoch in which the transfer was sealed.
 func (g *InnerGroup) OpenTransfer(data []byte) (*Transfer, error) {
+	return g.openTransfer(data, g.group.Epoch())
+}
+
+// OpenSuccessorTransfer is OpenTransfer for a transfer that may also carry the
+// derivation epoch of the next inner epoch. The sender may seal such a transfer
+// only if that next epoch has every member of this one.
+func (g *InnerGroup) OpenSuccessorTransfer(data []byte) (*Transfer, error) {
+	return g.openTransfer(data, g.group.Epoch()+1)
+}
+
+func (g *InnerGroup) openTransfer(data []byte, maxEpoch uint64) (*Transfer, error) {
 	type sealedTransfer struct {
 		epoch            uint64
 		salt, ciphertext []byte
@@ -106,7 +117,7 @@ func (g *InnerGroup) OpenTransfer(data []byte) (*Transfer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: sealed transfer: %w", mls.ErrDecrypt, err)
 	}
-	return parseTransfer(plaintext, g.group.Epoch())
+	return parseTransfer(plaintext, maxEpoch)
 }
 
 func (g *InnerGroup) deriveTransferKey(salt []byte) (key, nonce []byte, err error) {
