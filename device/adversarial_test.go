@@ -134,3 +134,34 @@ func TestRevocationAfterUndetectableMisuse(t *testing.T) {
 		})
 	}
 }
+
+// A leaf of the SDK could never satisfy such a GroupContext, so the group would stay pending for good.
+func TestGroupThatSiblingsCannotRefreshIsRefused(t *testing.T) {
+	const privateExtension mls.ExtensionType = 0xf001
+	h := newHarness(t)
+	laptop := h.enrolUser()
+	template, id := h.createGroup(laptop, h.enrolUser()), device.NewGroupID()
+	secrets, err := laptop.ExportSecrets()
+	h.requireNoError(err)
+	state := secrets.Groups[template].Group
+	leaf, err := state.OwnLeaf()
+	h.requireNoError(err)
+	capabilities := leaf.Capabilities
+	capabilities.Extensions = []mls.ExtensionType{privateExtension}
+	created, err := mls.CreateGroup(secrets.Config, mls.CreateOptions{
+		Suite: ciphersuite.Default(), GroupID: id[:],
+		Leaf:       mls.LeafOptions{Credential: leaf.Credential, SignatureKey: mls.KeyPair{Private: state.ExportSecrets().SignatureKey}, Capabilities: &capabilities},
+		Extensions: state.Context().Extensions.With(mls.NewRequiredCapabilitiesExtension(mls.RequiredCapabilities{Extensions: capabilities.Extensions})),
+	})
+	h.requireNoError(err)
+	info, err := created.SignGroupInfo(mls.GroupInfoOptions{})
+	h.requireNoError(err)
+	tree, err := created.Tree().Marshal()
+	h.requireNoError(err)
+	_, err = h.OpenSession(secrets.User, secrets.DeviceKey).Call(h.ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_CreateGroup{
+		CreateGroup: &korvelv1.CreateGroupRequest{GroupInfo: info.Marshal(), Tree: tree},
+	}})
+	if korvelv1.GetErrorCode(err) != korvelv1.Error_INVALID_ARGUMENT {
+		t.Fatalf("error %v, expected INVALID_ARGUMENT", err)
+	}
+}
