@@ -29,7 +29,12 @@ Each came from trusting a sibling's input, although a sibling may be the stolen 
 - The service cannot check the `epoch_id` and signing key that it certifies. A mismatch stopped the
   siblings' account cursor, so they would never have seen the revocation.
 - The inner resync took its tree from the GroupInfo, where the last committer may omit it.
+- A new group could require capabilities that no sibling's leaf has, and so stay pending for good.
 - A `KeyPackageUpload` could name an existing reference and replace its seed.
 - A refreshed leaf inherited the capabilities of the leaf that it replaced.
 
-`device/adversarial_test.go` covers the first two on a running cluster.
+`device/adversarial_test.go` covers the first three on a running cluster.
+
+One more came from saving the keyring before the account's cursor. After a crash in between, a
+replayed resync would have sealed the whole keyring, with the epoch that followed a removal, under
+an inner epoch that the removed device knew. Sealing now omits later epochs.

@@ -3,6 +3,7 @@ package virtualclient
 import (
 	"bytes"
 	"crypto/ed25519"
+	"math"
 	"testing"
 
 	"korvel.example/korvel/mls"
@@ -65,16 +66,22 @@ func TestResyncedSiblingReceivesMissedEpoch(t *testing.T) {
 	requireError(t, err, mls.ErrDecrypt)
 }
 
-func TestTransferOfLaterEpochIsBounded(t *testing.T) {
-	_, phone, _ := createSiblings(t)
+func TestTransferOmitsEpochsThatARemovedDeviceMustNotLearn(t *testing.T) {
+	laptop, phone, _ := createSiblings(t)
 	previous := phone.inner
-	for _, expected := range []error{nil, ErrMalformed} {
-		phone.commitInner(t, InnerChange{})
-		sealed := mustSucceed(previous.SealTransfer(phone.keyring.BeginTransfer()))
-		_, err := previous.OpenTransfer(sealed)
-		requireError(t, err, ErrMalformed)
-		_, err = previous.OpenSuccessorTransfer(sealed)
-		requireError(t, err, expected)
+	successor := phone.commitInner(t, InnerChange{}).Epoch
+	removal := phone.commitInner(t, InnerChange{Remove: []ed25519.PublicKey{laptop.getPublicKey()}}).Epoch
+	// openTransfer without a limit reads everything that the ciphertext contains.
+	laptop.keyring.ApplyTransfer(mustSucceed(laptop.inner.openTransfer(mustSucceed(previous.SealTransfer(phone.keyring.BeginTransfer())), math.MaxUint64)))
+	if laptop.keyring.FindEpoch(successor.ID()) != nil {
+		t.Fatal("SealTransfer included the next epoch")
+	}
+	sealed := mustSucceed(previous.SealSuccessorTransfer(phone.keyring.BeginTransfer()))
+	_, err := laptop.inner.OpenTransfer(sealed)
+	requireError(t, err, ErrMalformed)
+	laptop.keyring.ApplyTransfer(mustSucceed(laptop.inner.OpenSuccessorTransfer(sealed)))
+	if laptop.keyring.FindEpoch(successor.ID()) == nil || laptop.keyring.FindEpoch(removal.ID()) != nil {
+		t.Fatal("SealSuccessorTransfer did not end with the next epoch")
 	}
 }
 

@@ -3,6 +3,7 @@ package virtualclient
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/wire"
@@ -68,13 +69,28 @@ func (k *Keyring) ImportGroup(transferred *TransferredGroup, tree *mls.Tree) (*m
 // SealTransfer encrypts transfer for all members of the inner group's current
 // epoch. The caller first checks that none of them is revoked. Each call derives
 // a key from a random salt, so a restored or cloned device cannot reuse a nonce.
+//
+// Derivation epochs later than g are omitted. After a crash a keyring can be
+// ahead of g, and a later epoch may be one that removed a member of g.
 func (g *InnerGroup) SealTransfer(transfer *Transfer) ([]byte, error) {
+	return g.sealTransfer(transfer, g.group.Epoch())
+}
+
+// SealSuccessorTransfer is SealTransfer, but includes the derivation epoch of the
+// next inner epoch. The caller has checked that its commit removed no device.
+func (g *InnerGroup) SealSuccessorTransfer(transfer *Transfer) ([]byte, error) {
+	return g.sealTransfer(transfer, g.group.Epoch()+1)
+}
+
+func (g *InnerGroup) sealTransfer(transfer *Transfer, maxEpoch uint64) ([]byte, error) {
+	permitted := *transfer
+	permitted.epochs = slices.DeleteFunc(slices.Clone(transfer.epochs), func(epoch *Epoch) bool { return epoch.number > maxEpoch })
 	salt := innerSuite.RandomSecret()
 	key, nonce, err := g.deriveTransferKey(salt)
 	if err != nil {
 		return nil, err
 	}
-	ciphertext, err := innerSuite.Seal(key, nonce, nil, transfer.marshal())
+	ciphertext, err := innerSuite.Seal(key, nonce, nil, permitted.marshal())
 	if err != nil {
 		return nil, err
 	}
@@ -87,9 +103,7 @@ func (g *InnerGroup) OpenTransfer(data []byte) (*Transfer, error) {
 	return g.openTransfer(data, g.group.Epoch())
 }
 
-// OpenSuccessorTransfer is OpenTransfer for a transfer that may also carry the
-// derivation epoch of the next inner epoch. The sender may seal such a transfer
-// only if that next epoch has every member of this one.
+// OpenSuccessorTransfer reverses SealSuccessorTransfer and SealTransfer.
 func (g *InnerGroup) OpenSuccessorTransfer(data []byte) (*Transfer, error) {
 	return g.openTransfer(data, g.group.Epoch()+1)
 }
