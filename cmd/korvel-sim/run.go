@@ -9,6 +9,7 @@ import (
 	_ "net/http/pprof" // Served with --pprof-address.
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,9 @@ import (
 	"korvel.example/korvel/internal/sim/runner"
 	"korvel.example/korvel/internal/sim/workload"
 )
+
+// workerGCPercent halves the collector's work on the heap of the background devices.
+const workerGCPercent = 200
 
 type runFlags struct {
 	runner.Options
@@ -92,6 +96,9 @@ func startProfiler(address string) error {
 }
 
 func (f *runFlags) runWorkload(command *cobra.Command) (err error) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(workerGCPercent)
+	}
 	if err = os.MkdirAll(cmp.Or(f.parentDirectory, os.TempDir()), 0o700); err != nil {
 		return err
 	}

@@ -37,8 +37,8 @@ type Group struct {
 	// Members[0] is the owner, who creates the group, is never removed or revoked, and is online
 	// if any member is.
 	Members []int32
-	// Fillers commit once during set-up.
-	Fillers []int32
+	// FillerIndexes lists, in ascending order, the Members who commit a path during set-up.
+	FillerIndexes []int
 }
 
 // Revocation is the loss of one device.
@@ -176,16 +176,38 @@ func (p *Plan) assignRoles(random *rand.Rand, group *Group) {
 		owner = slices.IndexFunc(members, func(user int32) bool { return !p.IsRevoked(int(user)) })
 	}
 	members[0], members[owner] = members[owner], members[0]
-	var online, offline []int32
+	var online, offline []int
 	for _, index := range random.Perm(len(members)) {
 		user := members[index]
 		p.Users[user].GroupCount++
 		if p.isOnline(user) {
-			online = append(online, user)
+			online = append(online, index)
 		} else {
-			offline = append(offline, user)
+			offline = append(offline, index)
 		}
 	}
 	fillerCount := int(float64(len(members))*p.Workload.Population.TreeFill + random.Float64())
-	group.Fillers = slices.Clone(append(online, offline...)[:fillerCount])
+	group.FillerIndexes = slices.Sorted(slices.Values(append(online, offline...)[:fillerCount]))
+}
+
+// SetupCommit is one step in building a group.
+type SetupCommit struct {
+	Committer  int32
+	AddedUsers []int32
+	HasPath    bool
+}
+
+// ListSetupCommits returns the commits that build g after its creation. Each filler adds the members
+// up to and including the next filler. A parent above both a filler and a later batch is also above
+// that next filler, so no leaf stays unmerged: the tree has the shape it would have if the fillers
+// committed after one bulk add, without the large commits of a blank tree.
+func (g *Group) ListSetupCommits() (commits []SetupCommit) {
+	committer, hasPath := 0, false
+	for _, next := range append(slices.Clip(g.FillerIndexes), len(g.Members)-1) {
+		if hasPath || next > committer {
+			commits = append(commits, SetupCommit{g.Members[committer], g.Members[committer+1 : next+1], hasPath})
+		}
+		committer, hasPath = next, true
+	}
+	return commits
 }

@@ -51,7 +51,7 @@ func TestPopulationMatchesTheWorkload(t *testing.T) {
 		}
 	}
 	for index, group := range p.Groups {
-		memberships, fillerCount = memberships+len(group.Members), fillerCount+len(group.Fillers)
+		memberships, fillerCount = memberships+len(group.Members), fillerCount+len(group.FillerIndexes)
 		if distinct := slices.Compact(slices.Sorted(slices.Values(group.Members))); len(distinct) != len(group.Members) || p.IsRevoked(int(group.Members[0])) {
 			t.Errorf("group %d has a duplicate member or a revoked owner", index)
 		}
@@ -60,6 +60,14 @@ func TestPopulationMatchesTheWorkload(t *testing.T) {
 	assertNear(t, "memberships of ordinary users", ordinaryMemberships, (2000-41)*100)
 	assertNear(t, "online devices", onlineCount, (2000-41)*3.55*0.3)
 	assertNear(t, "fillers", fillerCount, float64(memberships)*0.2)
+}
+
+func TestSetupCommitsAddEveryMemberOnce(t *testing.T) {
+	group := Group{Members: []int32{10, 11, 12, 13}, FillerIndexes: []int{2, 3}}
+	expected := []SetupCommit{{10, []int32{11, 12}, false}, {12, []int32{13}, true}, {13, []int32{}, true}}
+	if actual := group.ListSetupCommits(); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("ListSetupCommits = %v, expected %v", actual, expected)
+	}
 }
 
 func TestTrafficMatchesRatesAndMembership(t *testing.T) {

@@ -2,10 +2,13 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/report"
 )
 
@@ -14,6 +17,8 @@ const (
 	// spareKeyPackageCount is each user's pool of single-use KeyPackages for the measured phase.
 	spareKeyPackageCount = 4
 	minCacheEntries      = 1 << 16
+	minJoinPollInterval  = 2 * time.Millisecond
+	maxJoinPollInterval  = 50 * time.Millisecond
 )
 
 // buildPopulation creates this worker's users and groups through the public API.
@@ -127,16 +132,18 @@ func (d *simulatedDevice) linkDevice(ctx context.Context, approver *simulatedDev
 	return nil
 }
 
-// claimKeyPackages claims one KeyPackage for each member of a local owner's group. No single-use
-// package exists yet, so it is the last-resort one, which serves all of that user's set-up joins.
+// claimKeyPackages claims one KeyPackage for each user who is local or whom a local user adds. No
+// single-use package exists yet, so it is the last-resort one, which serves all set-up joins.
 func (w *worker) claimKeyPackages(ctx context.Context) error {
 	w.keyPackages = make([]*device.KeyPackage, len(w.plan.Users))
 	var users []int32
 	isListed := make([]bool, len(w.plan.Users))
-	for index, group := range w.plan.Groups {
-		for _, user := range group.Members {
-			if !isListed[user] && (w.getOwner(index) != nil || w.isLocal(int(user))) {
-				users, isListed[user] = append(users, user), true
+	for _, group := range w.plan.Groups {
+		for _, commit := range group.ListSetupCommits() {
+			for _, user := range commit.AddedUsers {
+				if !isListed[user] && (w.isLocal(int(commit.Committer)) || w.isLocal(int(user))) {
+					users, isListed[user] = append(users, user), true
+				}
 			}
 		}
 	}
@@ -151,9 +158,9 @@ func (w *worker) claimKeyPackages(ctx context.Context) error {
 // first, so that offline users disconnect before the bulk of their groups exists. Large groups come
 // first in both lists.
 func (w *worker) partitionGroups() (offlineGroups, onlineGroups []int) {
-	isOffline := func(user int32) bool { return w.plan.Users[user].OnlineCount == 0 }
 	for index, group := range w.plan.Groups {
-		if isOffline(group.Members[0]) || slices.ContainsFunc(group.Fillers, isOffline) {
+		isOffline := func(member int) bool { return w.plan.Users[group.Members[member]].OnlineCount == 0 }
+		if isOffline(0) || slices.ContainsFunc(group.FillerIndexes, isOffline) {
 			offlineGroups = append(offlineGroups, index)
 		} else {
 			onlineGroups = append(onlineGroups, index)
@@ -165,43 +172,40 @@ func (w *worker) partitionGroups() (offlineGroups, onlineGroups []int) {
 	return offlineGroups, onlineGroups
 }
 
+// buildGroups makes the local steps of building groups. Every worker takes them in the same order,
+// so waiting for another worker's step cannot deadlock.
 func (w *worker) buildGroups(ctx context.Context, description string, groups []int) error {
-	owned := slices.DeleteFunc(slices.Clone(groups), func(group int) bool { return w.getOwner(group) == nil })
-	if err := runStep(ctx, w, "create "+description, owned, w.createGroup); err != nil {
-		return err
-	}
-	if err := w.waitForWorkers(ctx); err != nil {
-		return err
-	}
-	filled := slices.DeleteFunc(groups, func(group int) bool { return len(w.plan.Groups[group].Fillers) == 0 })
-	return runStep(ctx, w, "fill trees of "+description, filled, w.fillTree)
-}
-
-func (w *worker) createGroup(ctx context.Context, group int) error {
-	owner, id := w.getOwner(group), w.buildGroupID(group)
-	var change device.Change
-	for _, user := range w.plan.Groups[group].Members[1:] {
-		change.Add = append(change.Add, w.keyPackages[user])
-	}
-	err := owner.CreateGroupWithID(ctx, id)
-	if err == nil && len(change.Add) > 0 {
-		_, err = owner.Commit(ctx, id, change)
-	}
-	if err != nil {
-		return fmt.Errorf("group %d of %d members: %w", group, len(change.Add)+1, err)
-	}
-	return nil
-}
-
-func (w *worker) fillTree(ctx context.Context, group int) error {
-	for _, user := range w.plan.Groups[group].Fillers {
-		if filler := w.getFirstDevice(int(user)); filler != nil {
-			if err := filler.syncAndUpdate(ctx, group); err != nil {
-				return err
+	return runStep(ctx, w, "build "+description, groups, func(ctx context.Context, group int) (err error) {
+		id := w.buildGroupID(group)
+		if owner := w.getOwner(group); owner != nil {
+			err = owner.CreateGroupWithID(ctx, id)
+		}
+		for _, commit := range w.plan.Groups[group].ListSetupCommits() {
+			if committer := w.getFirstDevice(int(commit.Committer)); committer != nil && err == nil {
+				err = committer.makeSetupCommit(ctx, id, commit)
 			}
 		}
+		if err != nil {
+			return fmt.Errorf("group %d: %w", group, err)
+		}
+		return nil
+	})
+}
+
+func (d *simulatedDevice) makeSetupCommit(ctx context.Context, group device.GroupID, commit plan.SetupCommit) error {
+	for interval := minJoinPollInterval; ; interval = min(2*interval, maxJoinPollInterval) {
+		if _, err := d.GetGroup(group); err == nil {
+			break
+		} else if !sleepFor(ctx, interval) {
+			return errors.Join(err, ctx.Err())
+		}
 	}
-	return nil
+	change := device.Change{UpdateLeaf: commit.HasPath}
+	for _, user := range commit.AddedUsers {
+		change.Add = append(change.Add, d.worker.keyPackages[user])
+	}
+	_, err := d.Commit(ctx, group, change)
+	return err
 }
 
 func (d *simulatedDevice) syncAndUpdate(ctx context.Context, group int) error {

@@ -154,7 +154,11 @@ func (r *revocation) startCurrentSiblings(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.worker.syncNewDevice(ctx, r.stolen)
+	err := r.worker.syncNewDevice(ctx, r.stolen)
+	if err == nil {
+		r.initialSecrets, err = r.stolen.ExportSecrets()
+	}
+	return err
 }
 
 func (r *revocation) startSibling(ctx context.Context, s *siblingDevice) error {

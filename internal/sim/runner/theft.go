@@ -93,9 +93,16 @@ func (r *revocation) copyStolenState(ctx context.Context, sessions *stolenSessio
 	for _, s := range r.siblings {
 		config.SiblingKeys = append(config.SiblingKeys, s.id[:])
 	}
-	if config.Secrets, err = r.stolen.ExportSecrets(); err == nil {
-		r.stolenState, err = stolen.Load(config)
+	if config.Secrets, err = r.stolen.ExportSecrets(); err != nil {
+		return err
 	}
+	// Where a malformed commit has made the SDK drop a group's secrets, the copy keeps earlier ones.
+	for id, secrets := range r.initialSecrets.Groups {
+		if config.Secrets.Groups[id].Group == nil {
+			config.Secrets.Groups[id] = secrets
+		}
+	}
+	r.stolenState, err = stolen.Load(config)
 	ctx, cancel := context.WithTimeout(ctx, r.worker.Workload.Duration.Duration+operationTimeout)
 	defer cancel()
 	for index := max(len(r.Groups)-controlProbeCount, 0); index < len(r.Groups) && err == nil; index++ {

@@ -43,6 +43,7 @@ func (w *worker) verifyRun(ctx context.Context) error {
 	online := w.listOnlineDevices()
 	for _, runPhase := range []func() error{
 		func() error { return w.waitForWorkers(ctx) },
+		func() error { return runReportingStep(ctx, w, "resync siblings", w.revocations, resyncSiblings) },
 		func() error { return runReportingStep(ctx, w, "read revoked accounts", w.revocations, v.readAccount) },
 		func() error {
 			return runReportingStep(ctx, w, "resync devices", online, func(ctx context.Context, d *simulatedDevice) error { return observe.ResyncGroups(ctx, d.Device) })
@@ -196,6 +197,17 @@ func drainDevice(ctx context.Context, d *simulatedDevice) error {
 		return fmt.Errorf("device %d: %w", d.index, err)
 	}
 	return nil
+}
+
+// resyncSiblings precedes the probes, because a malformed commit of another user's stolen device may
+// have locked a sibling out after its own revocation was done.
+func resyncSiblings(ctx context.Context, r *revocation) (err error) {
+	for _, s := range r.siblings {
+		if process := s.getLiveProcess(); process != nil {
+			err = errors.Join(err, process.ResyncGroups(ctx))
+		}
+	}
+	return err
 }
 
 func drainSiblings(ctx context.Context, r *revocation) (err error) {

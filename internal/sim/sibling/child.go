@@ -170,6 +170,11 @@ func (s *Service) RevokeDevice(bool, *bool) error {
 	return err
 }
 
+// ResyncGroups catches up and performs the resyncs that the device has postponed.
+func (s *Service) ResyncGroups(bool, *bool) error {
+	return errors.Join(s.device.Sync(s.ctx), observe.ResyncGroups(s.ctx, s.device))
+}
+
 // SendArguments are the arguments of Service.SendMessage.
 type SendArguments struct {
 	Group     device.GroupID

@@ -103,6 +103,12 @@ func (p *Process) RevokeDevice(ctx context.Context) error {
 	return err
 }
 
+// ResyncGroups catches up and performs the resyncs that the device has postponed.
+func (p *Process) ResyncGroups(ctx context.Context) error {
+	_, err := callService[bool](ctx, p, "ResyncGroups", true)
+	return err
+}
+
 // Send is device.Device.Send.
 func (p *Process) Send(ctx context.Context, group device.GroupID, plaintext []byte) (device.Position, error) {
 	return callService[device.Position](ctx, p, "SendMessage", SendArguments{group, plaintext})
