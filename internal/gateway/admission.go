@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"hash/maphash"
+	"runtime"
 	"sync/atomic"
 
 	"korvel.example/korvel/internal/servicepb"
@@ -29,6 +30,10 @@ type Limits struct {
 	// MaxRequestBytes bounds the ordinary requests in flight (256 MiB). Requests with priority may
 	// use as much again.
 	MaxRequestBytes int64 `toml:"max_request_bytes,omitempty"`
+	// MaxHandshakesPerSecond bounds the rate of accepted connections (1,000 for each core).
+	MaxHandshakesPerSecond int64 `toml:"max_handshakes_per_second,omitempty"`
+	// MaxInputBytes bounds the large frames that are partly received (256 MiB).
+	MaxInputBytes int64 `toml:"max_input_bytes,omitempty"`
 	// MaxOutputBytes is the unread output above which slow readers get smaller queues (256 MiB).
 	MaxOutputBytes int64 `toml:"max_output_bytes,omitempty"`
 }
@@ -36,10 +41,12 @@ type Limits struct {
 // WithDefaults returns l with every zero field set to its default.
 func (l Limits) WithDefaults() Limits {
 	return Limits{
-		MaxConnections:  cmp.Or(l.MaxConnections, 100_000),
-		MaxSessions:     cmp.Or(l.MaxSessions, 500_000),
-		MaxRequestBytes: cmp.Or(l.MaxRequestBytes, 256<<20),
-		MaxOutputBytes:  cmp.Or(l.MaxOutputBytes, 256<<20),
+		MaxConnections:         cmp.Or(l.MaxConnections, 100_000),
+		MaxSessions:            cmp.Or(l.MaxSessions, 500_000),
+		MaxRequestBytes:        cmp.Or(l.MaxRequestBytes, 256<<20),
+		MaxHandshakesPerSecond: cmp.Or(l.MaxHandshakesPerSecond, 1000*int64(runtime.GOMAXPROCS(0))),
+		MaxInputBytes:          cmp.Or(l.MaxInputBytes, 256<<20),
+		MaxOutputBytes:         cmp.Or(l.MaxOutputBytes, 256<<20),
 	}
 }
 

@@ -95,12 +95,9 @@ func TestDefaultLimitsAdmitRefreshOfLargeAccount(t *testing.T) {
 	})
 }
 
-func TestConnectionAndSessionLimits(t *testing.T) {
-	runWithGateway(t, Limits{MaxConnections: 1, MaxSessions: maxSessionsPerDevice + 1}, func(t *testing.T, _ *backend, g *Gateway) {
+func TestSessionLimits(t *testing.T) {
+	runWithGateway(t, Limits{MaxSessions: maxSessionsPerDevice + 1}, func(t *testing.T, _ *backend, g *Gateway) {
 		client := connectClient(t, g)
-		if err := g.ServeStream(nil); korvelv1.GetErrorCode(err) != korvelv1.Error_OVERLOADED {
-			t.Errorf("the second connection got %v, expected OVERLOADED", err)
-		}
 		first := client.openSession("kofi")
 		for range maxSessionsPerDevice - 1 {
 			client.newSession("kofi").expectCode(first.buildAuthentication(), codeSuccess)

@@ -225,3 +225,5 @@ func buildPing() *korvelv1.Request {
 func buildGroupID(index int) groupID {
 	return groupID{byte(index), byte(index >> 8), byte(index >> 16), byte(index >> 24)}
 }
+
+func (c *testClient) Abort(error) { c.disconnect() }

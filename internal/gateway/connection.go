@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"maps"
 	mathrand "math/rand/v2"
+	"time"
 
 	"korvel.example/korvel/internal/servicepb"
-	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -24,13 +24,14 @@ var (
 	errShuttingDown   = errors.New("the node is shutting down")
 )
 
-// Stream carries encoded frames. One ReadFrame and one WriteFrame may run concurrently. Both must
-// fail once Gateway.ServeStream has returned.
+// Stream carries encoded frames. One ReadFrame and one WriteFrame may run concurrently.
 type Stream interface {
 	// ReadFrame returns the next ClientFrame, which the gateway may retain.
 	ReadFrame() ([]byte, error)
 	// WriteFrame takes ownership of a ServerFrame. It blocks while the client does not read.
 	WriteFrame([]byte) error
+	// Abort makes blocked and later calls fail.
+	Abort(cause error)
 }
 
 // connection is one Stream and its sessions.
@@ -49,10 +50,6 @@ type connection struct {
 
 // ServeStream serves the sessions of stream until it fails or the gateway closes.
 func (g *Gateway) ServeStream(stream Stream) error {
-	defer g.connectionCount.Add(-1)
-	if g.connectionCount.Add(1) > g.limits.MaxConnections {
-		return g.shedRequest("connections", fmt.Sprintf("the node has its maximum of %d connections", g.limits.MaxConnections))
-	}
 	if g.isDraining.Load() {
 		return errShuttingDown
 	}
@@ -60,19 +57,20 @@ func (g *Gateway) ServeStream(stream Stream) error {
 	c.ctx, c.cancel = context.WithCancelCause(g.ctx)
 	c.outbox.connection = c
 	defer c.outbox.close()
-	rand.Read(c.challenge[:])
-	generation := *g.generation.Load()
-	hello := g.buildHello()
-	hello.Challenge, hello.NodeId = c.challenge[:], uint64(g.router.NodeID())
-	c.outbox.sendField(fieldHello, encodeMessage(hello), nil)
-	go c.readFrames()
-	select {
-	case <-c.ctx.Done():
-	case <-generation:
-		shard.SleepContext(c.ctx, mathrand.N(connectionExpiryPeriod))
-		c.cancel(errHelloOutdated)
-	}
+	context.AfterFunc(c.ctx, func() { stream.Abort(context.Cause(c.ctx)) })
+	defer context.AfterFunc(g.generation.Load(), func() {
+		time.AfterFunc(mathrand.N(connectionExpiryPeriod), func() { c.cancel(errHelloOutdated) })
+	})()
+	c.sendHello()
+	c.readFrames()
 	return context.Cause(c.ctx)
+}
+
+func (c *connection) sendHello() {
+	rand.Read(c.challenge[:])
+	hello := c.gateway.buildHello()
+	hello.Challenge, hello.NodeId = c.challenge[:], uint64(c.gateway.router.NodeID())
+	c.outbox.sendField(fieldHello, encodeMessage(hello), nil)
 }
 
 func (c *connection) readFrames() {

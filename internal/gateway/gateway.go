@@ -56,14 +56,14 @@ type Gateway struct {
 	groupTables   []*groupTable
 	shardUsage    map[shard.ID]*usage
 
-	// generation is closed and replaced by ExpireConnections.
-	generation atomic.Pointer[chan struct{}]
+	generation atomic.Pointer[connectionGeneration]
 	isDraining atomic.Bool
 	admission  admission
 	// sessionSetupUsage gives authentications and subscriptions together the budget of one shard.
 	sessionSetupUsage usage
 	serialNumber      atomic.Uint64
-	connectionCount   atomic.Int64
+	socketCount       atomic.Int64
+	inputBytes        atomic.Int64
 	sessionCount      atomic.Int64
 	outputBytes       atomic.Int64
 }
@@ -77,7 +77,7 @@ func Start(config Config) *Gateway {
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.admission.maxBytes, g.admission.seed = g.limits.MaxRequestBytes, maphash.MakeSeed()
 	g.metrics = newMetrics()
-	g.generation.Store(new(make(chan struct{})))
+	g.generation.Store(newConnectionGeneration())
 	for _, id := range g.layout.ListShards(shard.KindAccount) {
 		l := &lease{gateway: g, id: id, wake: make(wakeSignal, 1), sessions: map[string][]*session{}}
 		table := &accountTable{topics: map[string][]*session{}}
@@ -154,14 +154,25 @@ func (g *Gateway) CheckReadiness(ctx context.Context) error {
 	return nil
 }
 
+// connectionGeneration is cancelled by the next ExpireConnections.
+type connectionGeneration struct {
+	context.Context
+	cancel context.CancelFunc
+}
+
+func newConnectionGeneration() *connectionGeneration {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &connectionGeneration{ctx, cancel}
+}
+
 // ExpireConnections ends each current connection at a random time within connectionExpiryPeriod.
-func (g *Gateway) ExpireConnections() { close(*g.generation.Swap(new(make(chan struct{})))) }
+func (g *Gateway) ExpireConnections() { g.generation.Swap(newConnectionGeneration()).cancel() }
 
 // Drain refuses new connections and requests, and waits until the responses to earlier requests
-// are queued or ctx ends.
+// are written or ctx ends.
 func (g *Gateway) Drain(ctx context.Context) {
 	g.isDraining.Store(true)
-	for shard.SleepContext(ctx, 5*time.Millisecond) && g.admission.node.Load() > 0 {
+	for shard.SleepContext(ctx, 5*time.Millisecond) && (g.admission.node.Load() > 0 || g.outputBytes.Load() > 0) {
 	}
 }
 

@@ -1,35 +1,36 @@
 package gateway
 
 import (
-	"crypto/tls"
 	"errors"
 	"io"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-const windowBytes = 1 << 20
+const (
+	windowBytes         = 1 << 20
+	maxStreamsPerSocket = 16
+)
 
-// NewGRPCServer returns a server with the Delivery service of g.
-func NewGRPCServer(g *Gateway, tlsConfig *tls.Config) *grpc.Server {
+// newGRPCServer returns a server for sockets, which are encrypted already.
+func newGRPCServer(g *Gateway) *grpc.Server {
 	server := grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(tlsConfig)),
 		grpc.ForceServerCodecV2(korvelv1.Codec{}),
 		grpc.MaxRecvMsgSize(korvelv1.MaxFrameBytes),
-		grpc.MaxConcurrentStreams(64),
-		grpc.MaxHeaderListSize(64<<10),
+		grpc.MaxConcurrentStreams(maxStreamsPerSocket),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
 		grpc.ReadBufferSize(0), // crypto/tls already buffers
-		grpc.ConnectionTimeout(10*time.Second),
-		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: time.Minute, Time: time.Minute, Timeout: 20 * time.Second}),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 10 * time.Second}),
 	)
 	korvelv1.RegisterDeliveryServer(server, deliveryServer{gateway: g})
@@ -41,8 +42,12 @@ type deliveryServer struct {
 	gateway *Gateway
 }
 
+// Exchange reads in another goroutine, because only the handler's return interrupts a read.
 func (s deliveryServer) Exchange(stream korvelv1.Delivery_ExchangeServer) error {
-	err := s.gateway.ServeStream(grpcStream{stream})
+	client, _ := peer.FromContext(stream.Context())
+	adapter := grpcStream{stream, client.LocalAddr.(socketAddress).socket, make(chan error, 2)}
+	go func() { adapter.Abort(s.gateway.ServeStream(adapter)) }()
+	err := <-adapter.causes
 	switch _, isStatus := status.FromError(err); {
 	case errors.Is(err, io.EOF):
 		return nil
@@ -54,11 +59,18 @@ func (s deliveryServer) Exchange(stream korvelv1.Delivery_ExchangeServer) error 
 	return status.Error(codes.Unavailable, err.Error())
 }
 
-type grpcStream struct{ stream grpc.ServerStream }
+type grpcStream struct {
+	stream grpc.ServerStream
+	socket *socket
+	causes chan error
+}
+
+func (s grpcStream) Abort(cause error) { s.causes <- cause }
 
 func (s grpcStream) ReadFrame() ([]byte, error) {
 	var frame encodedFrame
 	err := s.stream.RecvMsg(&frame)
+	s.socket.releaseFrame(frame)
 	return frame, err
 }
 

@@ -51,7 +51,8 @@ func (g *Gateway) ListCollectors() []prometheus.Collector {
 	m := g.metrics
 	return []prometheus.Collector{
 		m.deliveries, m.deferredPushes, m.leaseFailures, m.shedRequests, m.failedRequests, m.durations,
-		newGauge("connections", "Open client connections.", &g.connectionCount),
+		newGauge("connections", "Open client connections.", &g.socketCount),
+		newGauge("input_bytes", "Partly received large frames.", &g.inputBytes),
 		newGauge("sessions", "Open device sessions.", &g.sessionCount),
 		newGauge("request_bytes", "Cost of the requests in flight.", &g.admission.node),
 		newGauge("output_bytes", "Queued output of all connections.", &g.outputBytes),

@@ -123,8 +123,8 @@ func TestDisconnectReleasesAllState(t *testing.T) {
 			}
 			service.mutex.Unlock()
 		}
-		if counters := [...]int64{g.connectionCount.Load(), g.sessionCount.Load(), g.outputBytes.Load(), g.admission.node.Load()}; counters != [4]int64{} {
-			t.Errorf("connections, sessions, output bytes and request bytes are %v, expected zeros", counters)
+		if counters := [...]int64{g.sessionCount.Load(), g.outputBytes.Load(), g.admission.node.Load()}; counters != [3]int64{} {
+			t.Errorf("sessions, output bytes and request bytes are %v, expected zeros", counters)
 		}
 	})
 }

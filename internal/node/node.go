@@ -15,7 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
@@ -43,7 +42,7 @@ type node struct {
 	accountMetrics *accountservice.Metrics
 	member         *cluster.Node
 	gateway        *gateway.Gateway
-	grpcServer     *grpc.Server
+	server         *gateway.Server
 	httpServers    []*http.Server
 	serveErrors    chan error
 }
@@ -62,11 +61,16 @@ func Run(ctx context.Context, config *Config) (err error) {
 	if n.signIn, err = signin.NewVerifier(config.SignIn.buildVerifierConfig()); err != nil {
 		return err
 	}
+	listener, err := net.Listen("tcp", n.config.Listen.Client)
+	if err != nil {
+		return fmt.Errorf("listen.client: %w", err)
+	}
+	defer listener.Close()
 	if n.member, err = cluster.Start(n.buildClusterConfig(ctx)); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.shutDown()) }()
-	if err := n.startServers(); err != nil {
+	if err := n.startServers(listener); err != nil {
 		return err
 	}
 	n.logger.Info("node started", "node_id", config.NodeID, "client_address", config.Listen.Client, "peer_address", config.Listen.Peer)
@@ -159,21 +163,17 @@ func (n *node) buildServices(ctx context.Context) map[shard.Kind]shard.ServiceFa
 	}
 }
 
-func (n *node) startServers() error {
+func (n *node) startServers(listener net.Listener) error {
 	n.gateway = gateway.Start(gateway.Config{
 		Router: n.member.Router(), BuildHello: n.secrets.buildHello, Limits: n.config.Limits,
 		PushInterval: cmp.Or(n.config.Service.PushInterval.Duration, defaultPushInterval),
 	})
-	n.grpcServer = gateway.NewGRPCServer(n.gateway, n.secrets.newClientTLSConfig())
-	healthpb.RegisterHealthServer(n.grpcServer, healthServer{node: n})
+	n.server = gateway.NewServer(n.gateway, listener, n.secrets.newClientTLSConfig())
+	healthpb.RegisterHealthServer(n.server.GRPC, healthServer{node: n})
 	adminServer := admin.NewServer(admin.Config{Router: n.member.Router(), SignIn: n.signIn, GetClusterStatus: n.member.GetStatus})
-	korvelv1.RegisterAdminServer(n.grpcServer, adminServer)
-	reflection.Register(n.grpcServer)
-	listener, err := net.Listen("tcp", n.config.Listen.Client)
-	if err != nil {
-		return fmt.Errorf("listen.client: %w", err)
-	}
-	go func() { n.serveErrors <- n.grpcServer.Serve(listener) }()
+	korvelv1.RegisterAdminServer(n.server.GRPC, adminServer)
+	reflection.Register(n.server.GRPC)
+	go n.server.Serve()
 	console := admin.NewConsole(adminServer, n.config.SignIn.ClientSecret)
 	return errors.Join(
 		n.startHTTPServer("listen.web", &http.Server{Addr: n.config.Listen.Web, Handler: console, TLSConfig: n.secrets.newClientTLSConfig()}),
@@ -207,10 +207,7 @@ func (n *node) startHTTPServer(key string, server *http.Server) error {
 func (n *node) shutDown() error {
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
-	n.gateway.Drain(ctx)
-	n.gateway.Close()
-	context.AfterFunc(ctx, n.grpcServer.Stop)
-	n.grpcServer.GracefulStop()
+	n.server.Shutdown(ctx)
 	for _, server := range n.httpServers {
 		_ = server.Close()
 	}

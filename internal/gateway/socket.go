@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+)
+
+// freeInputBytes is the size of the partial frame that a socket may hold outside Limits.MaxInputBytes.
+const freeInputBytes = 64 << 10
+
+var errInputExhausted = errors.New("the node's budget for partly received frames is exhausted")
+
+// socket is a client's TLS connection. Both transports buffer a frame until it is complete, before
+// any authentication, so the socket charges those bytes to a budget of the node.
+type socket struct {
+	net.Conn // the TCP connection
+	tls      *tls.Conn
+	gateway  *Gateway
+
+	mutex        sync.Mutex
+	partialBytes int
+	isClosed     bool
+}
+
+func newSocket(g *Gateway, raw net.Conn, config *tls.Config) *socket {
+	if tcp, ok := raw.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAlivePeriod(keepaliveInterval)
+	}
+	g.socketCount.Add(1)
+	return &socket{Conn: raw, tls: tls.Server(raw, config), gateway: g}
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	count, err := s.tls.Read(buffer)
+	// Large frames are refused first, so that they cannot exclude the commits of a refresh.
+	limit := s.gateway.limits.MaxInputBytes
+	partialBytes := s.addPartialBytes(count)
+	if partialBytes > mediumRequestBytes {
+		limit /= 2
+	}
+	if partialBytes > freeInputBytes && s.gateway.inputBytes.Load() > limit {
+		s.gateway.metrics.shedRequests.WithLabelValues("input").Inc()
+		return 0, errors.Join(errInputExhausted, s.Close())
+	}
+	return count, err
+}
+
+func (s *socket) Write(data []byte) (int, error) { return s.tls.Write(data) }
+
+// releaseFrame uncharges a complete frame and a generous estimate of its transport headers.
+func (s *socket) releaseFrame(frame []byte) { s.addPartialBytes(-(len(frame) + len(frame)/256 + 32)) }
+
+func (s *socket) addPartialBytes(delta int) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isClosed {
+		s.setPartialBytes(max(0, s.partialBytes+delta))
+	}
+	return s.partialBytes
+}
+
+func (s *socket) setPartialBytes(count int) {
+	if delta := max(count, freeInputBytes) - max(s.partialBytes, freeInputBytes); delta != 0 {
+		s.gateway.inputBytes.Add(int64(delta))
+	}
+	s.partialBytes = count
+}
+
+// Close omits the TLS alert, whose write could block.
+func (s *socket) Close() error {
+	s.mutex.Lock()
+	if !s.isClosed {
+		s.isClosed = true
+		s.setPartialBytes(0)
+		s.gateway.socketCount.Add(-1)
+	}
+	s.mutex.Unlock()
+	return s.Conn.Close()
+}
+
+// LocalAddr returns a socketAddress, by which a gRPC handler finds its socket.
+func (s *socket) LocalAddr() net.Addr { return socketAddress{s.Conn.LocalAddr(), s} }
+
+type socketAddress struct {
+	net.Addr
+	socket *socket
+}

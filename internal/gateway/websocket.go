@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"net/http"
+	"sync"
+
+	"github.com/gorilla/websocket"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+var upgrader = websocket.Upgrader{
+	HandshakeTimeout: handshakeTimeout,
+	ReadBufferSize:   128, // crypto/tls already buffers
+	WriteBufferSize:  16 << 10,
+	WriteBufferPool:  &sync.Pool{},
+	// A session is authenticated by a signature, never by a cookie, so any origin may connect.
+	CheckOrigin: func(*http.Request) bool { return true },
+}
+
+func (g *Gateway) serveWebSocket(writer http.ResponseWriter, request *http.Request) {
+	connection, err := upgrader.Upgrade(writer, request, nil)
+	if err != nil {
+		return // Upgrade has responded
+	}
+	// Returning from the handler frees the HTTP server's buffers and stack.
+	go func() {
+		defer connection.Close()
+		_ = g.ServeStream(webSocketStream{connection})
+	}()
+}
+
+// webSocketStream carries one frame in each binary message.
+type webSocketStream struct{ connection *websocket.Conn }
+
+func (s webSocketStream) ReadFrame() ([]byte, error) {
+	s.connection.SetReadLimit(korvelv1.MaxFrameBytes)
+	_, frame, err := s.connection.ReadMessage()
+	s.connection.NetConn().(*socket).releaseFrame(frame)
+	return frame, err
+}
+
+func (s webSocketStream) WriteFrame(frame []byte) error {
+	return s.connection.WriteMessage(websocket.BinaryMessage, frame)
+}
+
+func (s webSocketStream) Abort(error) { _ = s.connection.Close() }
