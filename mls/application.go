@@ -39,6 +39,7 @@ func (g *Group) Encrypt(plaintext, authenticatedData []byte, options EncryptOpti
 	if err != nil {
 		return nil, nil, err
 	}
+	defer content.releaseBuffer()
 	keys := g.currentMessageKeys()
 	encrypted, err := keys.seal(content, options)
 	if err != nil {
@@ -61,6 +62,7 @@ func (g *Group) Decrypt(message *Message) (*Group, *Decrypted, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	defer content.releaseBuffer()
 	sender := LeafIndex(content.Sender.Index)
 	leaf, err := g.findLeafAtEpoch(sender, content.Epoch)
 	if err != nil {

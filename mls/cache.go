@@ -41,6 +41,20 @@ func (c *Cache) memoizeTree(context *GroupContext, compute func() (*Tree, error)
 	return c.trees.memoize(newCacheKey(context.Marshal()), compute)
 }
 
+// canShareTree reports whether c may hold tree and its successors. A tree from
+// OpenTree is excluded because the cache would outlive its reader.
+func (c *Cache) canShareTree(tree *Tree) bool {
+	return c != nil && !tree.usesReader && !tree.IsPruned()
+}
+
+// storeJoinedTree stores the new tree of a commit that a member joins by. The
+// commit's validation has established everything that ParseTree would check.
+func (c *Cache) storeJoinedTree(outcome *commitOutcome) {
+	if next := outcome.next; c.canShareTree(next.tree) && len(outcome.summary.Added) > 0 {
+		_, _ = c.memoizeTree(&next.context, func() (*Tree, error) { return next.tree, nil })
+	}
+}
+
 func (c *Cache) verifySignature(suite *ciphersuite.Suite, publicKey []byte, label string, content, signature []byte) error {
 	if c == nil {
 		return suite.VerifyWithLabel(publicKey, label, content, signature)

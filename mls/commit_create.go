@@ -103,6 +103,7 @@ func (g *Group) createCommit(initSecret []byte, options CommitOptions) (*CommitR
 			return nil, err
 		}
 	}
+	g.config.Cache.storeJoinedTree(b.commitOutcome)
 	return new(b.result), nil
 }
 

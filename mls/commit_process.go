@@ -10,10 +10,11 @@ import (
 // without the group's secrets and returns the next epoch. proposals must include
 // each proposal that the commit references; other entries are ignored.
 func (p *PublicGroup) ProcessCommit(commit *Message, proposals []*Message) (*PublicGroup, *CommitSummary, error) {
-	_, outcome, err := p.evaluateCommit(p.config, p.unwrapHandshake, commit, proposals)
+	content, outcome, err := p.evaluateCommit(p.config, p.unwrapHandshake, commit, proposals)
 	if err != nil {
 		return nil, nil, err
 	}
+	content.releaseBuffer()
 	next := *outcome.next
 	next.config = p.config
 	return &next, &outcome.summary, nil
@@ -34,12 +35,21 @@ func (p *PublicGroup) evaluateCommit(config *Config, unwrap handshakeUnwrapper, 
 	validate := func() (*commitOutcome, error) { return p.validateCommit(config, unwrap, commit, proposals) }
 	var outcome *commitOutcome
 	// The content of a PrivateMessage is not public, so its outcome is never shared.
-	if config.Cache == nil || message.Public == nil {
+	if !config.Cache.canShareTree(p.tree) || message.Public == nil {
 		outcome, err = validate()
 	} else {
-		outcome, err = config.Cache.commits.memoize(newCacheKey(p.confirmationTag, commit.marshalTBM(&p.context)), validate)
+		outcome, err = config.Cache.commits.memoize(p.computeCommitKey(commit), validate)
 	}
 	return commit, outcome, err
+}
+
+// computeCommitKey identifies commit and its epoch. A verified membership tag is a
+// collision-resistant digest of both, so the commit need not be hashed again.
+func (p *PublicGroup) computeCommitKey(commit *authenticatedContent) cacheKey {
+	if commit.hasValidMembershipTag {
+		return newCacheKey(p.confirmationTag, nil, commit.MembershipTag)
+	}
+	return newCacheKey(p.confirmationTag, commit.marshalTBM(&p.context))
 }
 
 // validateCommit performs the public steps of RFC 9420 section 12.4.2.
@@ -71,6 +81,7 @@ func (p *PublicGroup) validateCommit(config *Config, unwrap handshakeUnwrapper, 
 	}
 	stage.finishTranscript(commit)
 	stage.next.confirmationTag = bytes.Clone(commit.ConfirmationTag)
+	config.Cache.storeJoinedTree(stage.commitOutcome)
 	return stage.commitOutcome, nil
 }
 
@@ -142,7 +153,8 @@ func (g *Group) ProcessCommit(message *Message, options ProcessOptions) (*Group,
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := g.verifyMembershipTag(message, commit); err != nil {
+	defer commit.releaseBuffer()
+	if err := checkMembershipTag(message, commit); err != nil {
 		return nil, &outcome.summary, err
 	}
 	next, err := g.followCommit(commit.Commit.Path, outcome, options)

@@ -3,6 +3,8 @@ package mls
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"sync"
 
 	"korvel.example/korvel/mls/ciphersuite"
 	"korvel.example/korvel/mls/wire"
@@ -120,11 +122,24 @@ func (c *FramedContent) readBody(d *decoder) {
 type authenticatedContent struct {
 	*PublicMessage
 	// prefix is the protocol version, the wire format and the FramedContent.
-	prefix []byte
+	prefix                []byte
+	hasValidMembershipTag bool
 }
 
+// contentPool recycles the buffers of authenticatedContent, each as large as its message.
+var contentPool = sync.Pool{New: func() any { return &authenticatedContent{} }}
+
 func newAuthenticatedContent(format wireFormat, message *PublicMessage) *authenticatedContent {
-	return &authenticatedContent{message, message.FramedContent.appendTo(newMessageBuffer(format, message.estimateSize()))}
+	a := contentPool.Get().(*authenticatedContent)
+	header := appendMessageHeader(slices.Grow(a.prefix, message.estimateSize()), format)
+	a.PublicMessage, a.prefix = message, message.FramedContent.appendTo(header)
+	return a
+}
+
+// releaseBuffer ends the use of a, but not of its PublicMessage. Calling it is optional.
+func (a *authenticatedContent) releaseBuffer() {
+	*a = authenticatedContent{prefix: a.prefix[:0]}
+	contentPool.Put(a)
 }
 
 // marshalTBS returns FramedContentTBS (RFC 9420 section 6.1).

@@ -41,29 +41,33 @@ func (g *Group) wrapHandshake(content *authenticatedContent, encrypt *EncryptOpt
 	return g.withMessageKeys(keys), encrypted.Message, nil
 }
 
-// decodeHandshake checks the framing of a message of either wire format and
-// decrypts it if necessary. It verifies neither membership tag nor signature.
+// decodeHandshake checks the framing of a message of either wire format, and either
+// decrypts it or records whether its membership tag is valid. It does not verify
+// the signature.
 func (g *Group) decodeHandshake(message *Message, expected ContentType) (*authenticatedContent, error) {
-	if message == nil || message.Private == nil || message.Private.ContentType != expected {
-		return g.public.unwrapHandshake(message, expected)
+	if message != nil && message.Private != nil && message.Private.ContentType == expected {
+		keys := g.currentMessageKeys()
+		content, _, err := keys.open(message.Private)
+		return content, err
 	}
-	keys := g.currentMessageKeys()
-	content, _, err := keys.open(message.Private)
+	content, err := g.public.unwrapHandshake(message, expected)
+	if err == nil && content.Sender.Type == SenderMember {
+		content.hasValidMembershipTag = g.suite().VerifyMAC(g.schedule.getSecret(secretMembership), content.marshalTBM(g.Context()), content.MembershipTag)
+	}
 	return content, err
 }
 
-// unwrapHandshake is decodeHandshake followed by verifyMembershipTag.
+// unwrapHandshake is decodeHandshake followed by checkMembershipTag.
 func (g *Group) unwrapHandshake(message *Message, expected ContentType) (*authenticatedContent, error) {
 	content, err := g.decodeHandshake(message, expected)
 	if err != nil {
 		return nil, err
 	}
-	return content, g.verifyMembershipTag(message, content)
+	return content, checkMembershipTag(message, content)
 }
 
-func (g *Group) verifyMembershipTag(message *Message, content *authenticatedContent) error {
-	if message.Public != nil && content.Sender.Type == SenderMember &&
-		!g.suite().VerifyMAC(g.schedule.getSecret(secretMembership), content.marshalTBM(g.Context()), content.MembershipTag) {
+func checkMembershipTag(message *Message, content *authenticatedContent) error {
+	if message.Public != nil && content.Sender.Type == SenderMember && !content.hasValidMembershipTag {
 		return fmt.Errorf("%w: message from leaf %d", ErrMembershipTag, content.Sender.Index)
 	}
 	return nil

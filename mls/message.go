@@ -57,7 +57,11 @@ func (m *Message) Marshal() []byte {
 
 // newMessageBuffer returns a buffer that holds the protocol version and format.
 func newMessageBuffer(format wireFormat, capacity int) []byte {
-	return appendUint16(appendProtocolVersion(make([]byte, 0, capacity+4)), format)
+	return appendMessageHeader(make([]byte, 0, capacity+4), format)
+}
+
+func appendMessageHeader(dst []byte, format wireFormat) []byte {
+	return appendUint16(appendProtocolVersion(dst), format)
 }
 
 // ParseMessage decodes an MLSMessage without validating it. The result aliases data.

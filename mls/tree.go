@@ -27,6 +27,8 @@ type Tree struct {
 	indexBase atomic.Pointer[Tree]
 	// snapshot is set if exactly this tree was loaded from a snapshot.
 	snapshot *snapshotSource
+	// usesReader is set for a tree from OpenTree and for its successors.
+	usesReader bool
 }
 
 func (t *Tree) newWalker() *treeWalker { return &treeWalker{suite: t.suite} }

@@ -43,6 +43,7 @@ func (t *Tree) ApplyDelta(delta []byte) (*Tree, error) {
 	if err != nil {
 		return nil, err
 	}
+	tree.usesReader = t.usesReader
 	tree.deferIndex(t)
 	return tree, nil
 }

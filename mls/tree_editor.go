@@ -133,7 +133,7 @@ func (e *treeEditor) finish(requireUniqueness bool) (*Tree, error) {
 		return nil, e.err
 	}
 	e.hashSubtree(e.root, rootIndex(e.depth))
-	tree := &Tree{config: e.base.config, suite: e.suite, root: e.root, depth: e.depth}
+	tree := &Tree{config: e.base.config, suite: e.suite, root: e.root, depth: e.depth, usesReader: e.base.usesReader}
 	if err := tree.checkCredentialTypes(); err != nil {
 		return nil, err
 	}

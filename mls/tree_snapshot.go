@@ -148,7 +148,7 @@ func (s *snapshotSource) loadRoot(config *Config) (*Tree, error) {
 	if err != nil {
 		return nil, err
 	}
-	tree.snapshot = s
+	tree.snapshot, tree.usesReader = s, s.reader != nil
 	return tree, nil
 }
 

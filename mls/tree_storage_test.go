@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+
+	"korvel.example/korvel/mls/ciphersuite"
 )
 
 type countingReader struct {
@@ -98,4 +100,17 @@ func TestStoredFormatsRejectWrongTreeAndVersion(t *testing.T) {
 	requireError(t, err, ErrInvalidTree)
 	_, err = LoadPublicGroup(nil, g.members[0].MarshalState(), g.follower)
 	requireError(t, err, ErrUnsupported)
+}
+
+func TestCacheHoldsOnlyTreesWithoutReader(t *testing.T) {
+	config := newTestConfig()
+	config.Cache = NewCache(4096)
+	g := newTestGroup(t, ciphersuite.Default(), config, 20)
+	stored, _ := openStoredGroup(g.members[0])
+	for member, isShared := range map[*Group]bool{g.members[0]: true, stored: false} {
+		next := requireValue(member.Commit(CommitOptions{Proposals: []*Proposal{NewAddProposal(g.newInvitee().keyPackage)}})).Group
+		if isCached := config.Cache.FindTree(next.Context()) != nil; isCached != isShared {
+			t.Errorf("tree is cached: %t, expected %t", isCached, isShared)
+		}
+	}
 }
