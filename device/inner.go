@@ -30,8 +30,12 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 			d.config.Logger.Warn("KeyPackage upload is unusable", "sequence", record.Sequence, "error", err)
 		}
 	case korvelv1.AccountRecord_INNER_MESSAGE:
+		openTransfer := c.inner.OpenTransfer
+		if c.stored.IsDisplaced {
+			openTransfer = c.inner.OpenSuccessorTransfer
+		}
 		// A transfer that was sealed in an earlier inner epoch fails here, and is sent again.
-		if transfer, err := c.inner.OpenTransfer(record.Body); err == nil {
+		if transfer, err := openTransfer(record.Body); err == nil {
 			d.keyring.ApplyTransfer(transfer)
 			c.stored.OwesEpochs, c.epochsDeadline, c.displacedTransfer = false, time.Time{}, nil
 		}

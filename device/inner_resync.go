@@ -34,7 +34,7 @@ func (a *account) adoptSiblingResync(transition *virtualclient.Transition, recor
 		return err
 	}
 	a.stored.OwesEpochs = true
-	a.displacedTransfer, err = previous.SealTransfer(a.device.keyring.BeginTransfer())
+	a.displacedTransfer, err = previous.SealSuccessorTransfer(a.device.keyring.BeginTransfer())
 	return err
 }
 

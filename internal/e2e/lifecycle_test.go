@@ -81,6 +81,12 @@ func TestRestoredAndClonedDevicesConverge(t *testing.T) {
 			s.stealLaptop()
 			restored := s.openDevice("restored phone", backup, check)
 			s.requireSuccess(restored.Revoke(s.ctx, s.laptop.ID()))
+			if isClone {
+				// The phone cannot process its clone's inner Remove, and the tablet deletes each
+				// operation secret on use. What is sent before the phone has resynced is a gap.
+				s.requireSuccess(tablet.WatchRevocation(s.ctx, s.laptop.ID(), nil))
+				s.waitForAgreement(tablet, phone, restored)
+			}
 			s.verifyRevocation(append(siblings, restored)...)
 		})
 	}
