@@ -9,10 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/internal/sim/check"
 	"korvel.example/korvel/internal/sim/plot"
 	"korvel.example/korvel/internal/sim/report"
 )
+
+// historyBytesPerPass bounds the compressed history that the checker holds in memory at once.
+const historyBytesPerPass = 256 << 20
 
 var errViolation = errors.New("a promise was broken")
 
@@ -29,11 +32,11 @@ func newCheckCommand() *cobra.Command {
 }
 
 func checkHistories(output io.Writer, reportPath string, historyPaths ...string) error {
-	merged, err := history.ReadFiles(historyPaths...)
+	merged, result, err := check.CheckFiles(historyBytesPerPass, historyPaths...)
 	if err != nil {
 		return err
 	}
-	r := report.Build(merged)
+	r := report.Build(merged, result)
 	r.WriteSummary(output)
 	if reportPath != "" {
 		var data []byte

@@ -40,7 +40,7 @@ type deviceGroup struct {
 }
 
 type checker struct {
-	Result
+	*Result
 	history       *history.History
 	devices       map[uint32]*history.Device
 	devicesByUser map[uint32][]*history.Device
@@ -53,7 +53,16 @@ type checker struct {
 
 // CheckHistory checks h against every promise.
 func CheckHistory(h *history.History) *Result {
-	c := newChecker(h)
+	result := &Result{
+		Violations: []Violation{}, ViolationCounts: map[string]uint64{},
+		CheckedCounts: map[string]uint64{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0, "P6": 0, "P7": 0},
+	}
+	result.addHistory(h)
+	return result
+}
+
+func (r *Result) addHistory(h *history.History) {
+	c := newChecker(h, r)
 	for _, log := range h.Logs {
 		c.checkLog(c.groups[log.Group])
 	}
@@ -66,16 +75,11 @@ func CheckHistory(h *history.History) *Result {
 	for _, revocation := range h.Revocations {
 		c.Revocations = append(c.Revocations, c.checkRevocation(revocation))
 	}
-	return &c.Result
 }
 
-func newChecker(h *history.History) *checker {
+func newChecker(h *history.History, result *Result) *checker {
 	c := &checker{
-		Result: Result{
-			Violations: []Violation{}, ViolationCounts: map[string]uint64{},
-			CheckedCounts: map[string]uint64{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0, "P6": 0, "P7": 0},
-		},
-		history: h, devices: map[uint32]*history.Device{}, devicesByUser: map[uint32][]*history.Device{},
+		Result: result, history: h, devices: map[uint32]*history.Device{}, devicesByUser: map[uint32][]*history.Device{},
 		attempts: map[uint32][]*history.Attempt{}, claims: map[uint32][]*history.Attempt{},
 		groups: map[uint64]*group{}, groupsByUser: map[uint32][]*group{},
 		streams: make(map[deviceGroup]*history.Stream, len(h.Streams)),

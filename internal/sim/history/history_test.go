@@ -28,7 +28,7 @@ func writeHistory(t *testing.T, summary *Summary) string {
 }
 
 func TestReadFilesMergesDistinctViewsOfAllWorkers(t *testing.T) {
-	merged, err := ReadFiles(writeHistory(t, &Summary{WorkerCount: 2}), writeHistory(t, &Summary{Worker: 1, WorkerCount: 2}))
+	merged, err := ReadFiles(nil, writeHistory(t, &Summary{WorkerCount: 2}), writeHistory(t, &Summary{Worker: 1, WorkerCount: 2}))
 	if err != nil || len(merged.Observations) != 4000 {
 		t.Fatalf("ReadFiles = %d observations, %v; expected 4000", len(merged.GetObservations()), err)
 	}
@@ -47,7 +47,7 @@ func TestReadFilesRefusesIncompleteRuns(t *testing.T) {
 		"truncated":        {truncated},
 		"other format":     {"history.proto"},
 	} {
-		if _, err := ReadFiles(paths...); !errors.Is(err, ErrMalformed) {
+		if _, err := ReadFiles(nil, paths...); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: error = %v, expected ErrMalformed", name, err)
 		}
 	}

@@ -21,11 +21,17 @@ func ListGroupStates(d *device.Device) (states []GroupState) {
 	return states
 }
 
-// ResyncGroups performs the resyncs that d has postponed, as the use of those groups would.
-func ResyncGroups(ctx context.Context, d *device.Device) error {
-	for _, id := range d.ListGroups() {
-		if state, err := d.GetGroup(id); err == nil && state.NeedsResync {
-			if err := d.ResyncGroup(ctx, id); err != nil && !errors.Is(err, device.ErrNotMember) {
+// NeedsResync reports whether d has postponed a resync of group.
+func NeedsResync(d *device.Device, group device.GroupID) bool {
+	state, err := d.GetGroup(group)
+	return err == nil && state.NeedsResync
+}
+
+// FinishResync performs a resync that d has postponed, as the use of group would.
+func FinishResync(ctx context.Context, d *device.Device, group device.GroupID) error {
+	for _, runStep := range []func(context.Context, device.GroupID) error{d.SyncGroup, d.ResyncGroup} {
+		if NeedsResync(d, group) {
+			if err := runStep(ctx, group); err != nil && !errors.Is(err, device.ErrNotMember) {
 				return err
 			}
 		}

@@ -17,9 +17,8 @@ const (
 const sharingDescription = "Background devices of one worker share connections, public tree nodes and " +
 	"signature verification results, but no secrets or decryption. Siblings of revoked users share nothing."
 
-// Build checks h, which has at least one summary, and returns its report.
-func Build(h *history.History) *Report {
-	result := check.CheckHistory(h)
+// Build returns the report of h, which has at least one summary, and of the result of its check.
+func Build(h *history.History, result *check.Result) *Report {
 	r := &Report{
 		Workload: h.Summaries[0].Workload, Seed: h.Summaries[0].Seed, Errors: []string{},
 		Violations: result.Violations, ViolationCounts: result.ViolationCounts, Checked: result.CheckedCounts,

@@ -92,8 +92,8 @@ func (w *worker) allocateDevices() {
 	}
 }
 
-// enrolUser enrols the first device and links the others. Of the offline devices of an ordinary
-// user, only the first is kept: it acts when a group has no online member.
+// enrolUser enrols the first device and, for an ordinary user, links the others. Of the offline
+// devices, only the first is kept: it acts when a group has no online member.
 func (w *worker) enrolUser(ctx context.Context, user int) error {
 	first := w.getFirstDevice(user)
 	enrolled, err := device.Enrol(ctx, first.buildConfig())
@@ -101,7 +101,7 @@ func (w *worker) enrolUser(ctx context.Context, user int) error {
 		return fmt.Errorf("enrol %s: %w", w.formatUserName(user), err)
 	}
 	if first.setDevice(enrolled); w.plan.IsRevoked(user) {
-		return w.revocations[user/w.WorkerCount].linkSiblings(ctx)
+		return nil
 	}
 	for _, d := range w.devices[first.index+1 : first.index+w.plan.Users[user].DeviceCount] {
 		if err := d.linkDevice(ctx, first, d.buildConfig()); err != nil {
@@ -175,7 +175,7 @@ func (w *worker) partitionGroups() (offlineGroups, onlineGroups []int) {
 // buildGroups makes the local steps of building groups. Every worker takes them in the same order,
 // so waiting for another worker's step cannot deadlock.
 func (w *worker) buildGroups(ctx context.Context, description string, groups []int) error {
-	return runStep(ctx, w, "build "+description, groups, func(ctx context.Context, group int) (err error) {
+	return runStep(ctx, w, "build "+description+", largest first", groups, func(ctx context.Context, group int) (err error) {
 		id := w.buildGroupID(group)
 		if owner := w.getOwner(group); owner != nil {
 			err = owner.CreateGroupWithID(ctx, id)

@@ -77,8 +77,15 @@ func (s *siblingDevice) closeStore() (err error) {
 	return err
 }
 
-// prepareDevices leaves each sibling's store closed, in the state that the workload names.
+// prepareDevices links the siblings, which is cheaper than letting them follow the set-up of every
+// group, and lets those fall behind that the workload names.
 func (r *revocation) prepareDevices(ctx context.Context) error {
+	if err := r.worker.syncNewDevice(ctx, r.stolen); err != nil {
+		return err
+	}
+	if err := r.linkSiblings(ctx); err != nil {
+		return err
+	}
 	for _, s := range r.siblings {
 		if workload.MissesCommits(s.state) {
 			if err := errors.Join(r.worker.syncNewDevice(ctx, s.simulatedDevice), s.closeStore()); err != nil {

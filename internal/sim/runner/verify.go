@@ -45,9 +45,7 @@ func (w *worker) verifyRun(ctx context.Context) error {
 		func() error { return w.waitForWorkers(ctx) },
 		func() error { return runReportingStep(ctx, w, "resync siblings", w.revocations, resyncSiblings) },
 		func() error { return runReportingStep(ctx, w, "read revoked accounts", w.revocations, v.readAccount) },
-		func() error {
-			return runReportingStep(ctx, w, "resync devices", online, func(ctx context.Context, d *simulatedDevice) error { return observe.ResyncGroups(ctx, d.Device) })
-		},
+		func() error { return w.resyncDevices(ctx, online) },
 		func() error { return w.waitForWorkers(ctx) },
 		func() error { return v.sendProbes(ctx) },
 		func() error { return w.waitForWorkers(ctx) },
@@ -197,6 +195,24 @@ func drainDevice(ctx context.Context, d *simulatedDevice) error {
 		return fmt.Errorf("device %d: %w", d.index, err)
 	}
 	return nil
+}
+
+// resyncDevices finishes postponed resyncs. Each takes an epoch, so those of one group run in sequence.
+func (w *worker) resyncDevices(ctx context.Context, devices []*simulatedDevice) error {
+	devicesByGroup := map[device.GroupID][]*simulatedDevice{}
+	for _, d := range devices {
+		for _, group := range d.ListGroups() {
+			if observe.NeedsResync(d.Device, group) {
+				devicesByGroup[group] = append(devicesByGroup[group], d)
+			}
+		}
+	}
+	return runStep(ctx, w, "resync groups", slices.Collect(maps.Keys(devicesByGroup)), func(ctx context.Context, group device.GroupID) error {
+		for _, d := range devicesByGroup[group] {
+			w.reportError(fmt.Sprintf("resync device %d", d.index), observe.FinishResync(ctx, d.Device, group))
+		}
+		return nil
+	})
 }
 
 // resyncSiblings precedes the probes, because a malformed commit of another user's stolen device may

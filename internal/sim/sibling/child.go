@@ -172,7 +172,11 @@ func (s *Service) RevokeDevice(bool, *bool) error {
 
 // ResyncGroups catches up and performs the resyncs that the device has postponed.
 func (s *Service) ResyncGroups(bool, *bool) error {
-	return errors.Join(s.device.Sync(s.ctx), observe.ResyncGroups(s.ctx, s.device))
+	err := s.device.Sync(s.ctx)
+	for _, group := range s.device.ListGroups() {
+		err = errors.Join(err, observe.FinishResync(s.ctx, s.device, group))
+	}
+	return err
 }
 
 // SendArguments are the arguments of Service.SendMessage.
