@@ -49,6 +49,7 @@ type account struct {
 	ranges           []*korvelv1.GenerationRange
 	reservationCount int
 	revocations      map[ID]*korvelv1.RevocationStatus
+	awaitsCredential bool
 	// doneCount is the count of the latest revocation that was done at the membership cursor.
 	doneCount uint64
 	// epochsDeadline is until when the device waits for missed epochs after an inner resync.
@@ -215,10 +216,19 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	err = change.apply(update)
 	isComplete = !update.HasMore && a.stored.Sequence >= update.HeadSequence && a.stored.MembershipVersion >= update.MembershipVersion
 	needsInnerWork := a.needsInnerWork()
+	// Deferred work yields from the revocation on, not only once the credential allows a refresh.
+	if awaitsCredential := !a.hasCurrentCredential(); awaitsCredential != a.awaitsCredential {
+		if a.awaitsCredential = awaitsCredential; awaitsCredential {
+			d.refresher.beginWork()
+		} else {
+			defer d.refresher.endWork()
+		}
+	}
 	a.mutex.Unlock()
 	a.changed.broadcast()
 
 	d.enableRefresh(change.ownRemovalCount)
+	d.shareRefresh(change.share)
 	for _, g := range change.changedGroups {
 		g.schedule()
 	}
@@ -243,6 +253,8 @@ type accountChange struct {
 	changedGroups, joinedGroups []*group
 	// ownRemovalCount is the revocation count after an inner Remove by this device.
 	ownRemovalCount uint64
+	// share is set after an inner Remove by a sibling.
+	share refreshShare
 }
 
 func (c *accountChange) apply(update *korvelv1.AccountUpdate) error {

@@ -16,8 +16,8 @@ import (
 // maxConflictDelay bounds the backoff between attempts that lose epoch races.
 const maxConflictDelay = 200 * time.Millisecond
 
-// errNeedsPath reports that a commit without a path was planned, but proposals arrived.
-var errNeedsPath = errors.New("device: commit needs a path")
+// errStateChanged reports that the group has changed since the attempt was planned.
+var errStateChanged = errors.New("device: the attempt must be planned again")
 
 // Position locates an accepted record in its group's log.
 type Position struct {
@@ -93,6 +93,14 @@ func (g *group) attemptCommit(ctx context.Context, plan commitPlan, conflict *ko
 	attempt := func(generation generation) error {
 		var prepared *submission
 		err := g.compute(ctx, func(t *transaction) (err error) {
+			// Records can arrive during the wait for a CPU slot, and would make the commit lose.
+			if err := t.applyQueuedRecords(0); err != nil || t.status != statusActive {
+				return errStateChanged
+			}
+			view := g.getView()
+			if view.progress = t.progress; plan.isObsolete != nil && plan.isObsolete(view) {
+				return errStateChanged
+			}
 			prepared, err = t.prepareHandshake(plan, conflict, generation)
 			return err
 		})
@@ -110,7 +118,7 @@ func (g *group) attemptCommit(ctx context.Context, plan commitPlan, conflict *ko
 	} else {
 		err = a.useGeneration(ctx, virtualclient.OperationLeafNode, attempt)
 	}
-	if isAnyError(err, errNotActive, errNeedsPath) {
+	if isAnyError(err, errNotActive, errStateChanged) {
 		return attemptResult{}, nil
 	}
 	return result, err
@@ -153,7 +161,7 @@ func (t *transaction) createCommit(options mls.CommitOptions, generation generat
 	if generation.EpochID != nil {
 		return t.group.device.keyring.Commit(generation.Generation, t.mls, options)
 	} else if len(options.References) > 0 {
-		return nil, errNeedsPath
+		return nil, errStateChanged
 	}
 	options.OmitPath = true
 	result, err := t.mls.Commit(options)

@@ -1,9 +1,11 @@
 package device
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -24,8 +26,10 @@ const (
 	defaultSelfUpdateInterval = 7 * 24 * time.Hour
 	defaultTakeoverTimeout    = 1500 * time.Millisecond
 	defaultMaxReplayRecords   = 4
+	defaultMaxLoadedGroups    = 4096
 
 	downloadMutexCount = 1024
+	parsedCommitCount  = 4096
 )
 
 // SignInFunc makes the user authenticate again, and returns an OIDC ID token that contains nonce.
@@ -57,9 +61,16 @@ type Config struct {
 	// TakeoverTimeout is how long a sibling's refresh may make no progress before this device takes
 	// over. Zero means 1.5 s.
 	TakeoverTimeout time.Duration
-	// MaxReplayRecords is the largest backlog that a refresh fetches before it commits. With a larger
-	// one it resyncs first. Zero means 4; see journal/replay-or-resync.md.
+	// MaxReplayRecords is the largest backlog that a refresh fetches before it commits, plus one
+	// record for every 8 members. With a larger one it resyncs first. Zero means 4; see
+	// journal/replay-or-resync.md.
 	MaxReplayRecords uint64
+	// MaxLoadedGroups bounds the groups whose state stays in memory if there is a Store. Zero means
+	// 4,096. A lower value trades refresh time for memory; see journal/device-storage.md.
+	MaxLoadedGroups int
+	// DisableSharedRefresh makes this device leave a sibling's refresh alone until that stalls, for
+	// example on a metered link. See journal/shared-refresh.md.
+	DisableSharedRefresh bool
 	// DisableRefresh stops all background commits and uploads, so that a test can hold groups
 	// pending. A revocation does not complete through such a device.
 	DisableRefresh bool
@@ -83,6 +94,7 @@ func (c *Config) applyDefaults() error {
 	c.SelfUpdateInterval = cmp.Or(c.SelfUpdateInterval, defaultSelfUpdateInterval)
 	c.TakeoverTimeout = cmp.Or(c.TakeoverTimeout, defaultTakeoverTimeout)
 	c.MaxReplayRecords = cmp.Or(c.MaxReplayRecords, defaultMaxReplayRecords)
+	c.MaxLoadedGroups = max(cmp.Or(c.MaxLoadedGroups, defaultMaxLoadedGroups), 1)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.Shared == nil {
 		c.Shared = NewShared(0)
@@ -97,6 +109,8 @@ type Shared struct {
 	// A tree of a device with a store loads from that store, so only volatileConfig has the cache.
 	volatileConfig, storedConfig *mls.Config
 	downloadMutexes              [downloadMutexCount]contextMutex
+	// parsedCommits is a direct-mapped cache. It is empty without an mls cache.
+	parsedCommits []atomic.Pointer[parsedCommit]
 
 	mutex      sync.Mutex
 	issuerKeys []ed25519.PublicKey
@@ -111,8 +125,31 @@ func NewShared(cacheEntries int) *Shared {
 	s.storedConfig, s.volatileConfig = new(config), new(config)
 	if cacheEntries > 0 {
 		s.volatileConfig.Cache = mls.NewCache(cacheEntries)
+		s.parsedCommits = make([]atomic.Pointer[parsedCommit], parsedCommitCount)
 	}
 	return s
+}
+
+type parsedCommit struct {
+	body    []byte
+	message *mls.Message
+}
+
+// parseCommit parses body once for all the devices that receive it.
+func (s *Shared) parseCommit(body []byte) (*mls.Message, error) {
+	if len(s.parsedCommits) == 0 || len(body) < 4 {
+		return mls.ParseMessage(body)
+	}
+	// A commit ends with a MAC, which is uniformly distributed.
+	slot := &s.parsedCommits[binary.BigEndian.Uint32(body[len(body)-4:])%parsedCommitCount]
+	if cached := slot.Load(); cached != nil && bytes.Equal(cached.body, body) {
+		return cached.message, nil
+	}
+	message, err := mls.ParseMessage(body)
+	if err == nil {
+		slot.Store(&parsedCommit{body, message})
+	}
+	return message, err
 }
 
 // trustIssuer adds key to the keys that may sign credentials.

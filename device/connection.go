@@ -235,7 +235,7 @@ func (d *Device) runDeferred(ctx context.Context, work func(context.Context) err
 	}
 	release := sync.OnceFunc(func() { <-c.backgroundSlots })
 	defer release()
-	if err := errors.Join(d.refresher.waitUntilIdle(ctx), d.writer.waitForCapacity(ctx)); err != nil {
+	if err := errors.Join(waitForChannel(ctx, c.accountKnown), d.refresher.waitUntilIdle(ctx), d.writer.waitForCapacity(ctx)); err != nil {
 		return err
 	}
 	defer time.AfterFunc(backgroundSlotTimeout, release).Stop()

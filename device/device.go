@@ -1,6 +1,7 @@
 package device
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -24,14 +25,15 @@ type ID = credential.DeviceID
 
 // Device is one device of a user.
 type Device struct {
-	config    Config
-	key       ed25519.PrivateKey
-	mlsConfig *mls.Config
-	keyring   *virtualclient.Keyring
-	account   *account
-	writer    *writer
-	inbox     inbox
-	refresher refresher
+	config     Config
+	key        ed25519.PrivateKey
+	mlsConfig  *mls.Config
+	keyring    *virtualclient.Keyring
+	account    *account
+	writer     *writer
+	inbox      inbox
+	refresher  refresher
+	stateCache stateCache
 
 	// ctx ends, with the cause that Err returns, when the device stops for good.
 	ctx                  context.Context
@@ -218,12 +220,22 @@ func (d *Device) getGroups() []*group {
 	return slices.Collect(maps.Values(d.groups))
 }
 
-// scheduleGroups starts the work of every group, those with the most epochs first, because they are
-// the most likely to need a second attempt.
-func (d *Device) scheduleGroups() {
+// sortGroups returns the groups in refresh order, on which current siblings agree. Those with the most
+// epochs are first, because they are the most likely to need a second attempt.
+func (d *Device) sortGroups() []*group {
 	groups := d.getGroups()
-	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(b.getView().epoch, a.getView().epoch) })
+	epochs := make(map[*group]uint64, len(groups))
 	for _, g := range groups {
+		epochs[g] = g.getView().epoch
+	}
+	slices.SortFunc(groups, func(a, b *group) int {
+		return cmp.Or(cmp.Compare(epochs[b], epochs[a]), bytes.Compare(a.id[:], b.id[:]))
+	})
+	return groups
+}
+
+func (d *Device) scheduleGroups() {
+	for _, g := range d.sortGroups() {
 		g.schedule()
 	}
 }

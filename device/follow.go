@@ -57,15 +57,7 @@ func (g *group) applyQueue(ctx context.Context) error {
 	// The account was synced after the records up to checkedHead were written.
 	var checkedHead uint64
 	for {
-		err := g.compute(ctx, func(t *transaction) error {
-			records := g.getApplicableRecords()
-			for _, record := range records[:min(len(records), maxTransactionRecords)] {
-				if err := t.applyRecord(record, record.Sequence <= checkedHead); err != nil || t.status != statusActive {
-					return err
-				}
-			}
-			return nil
-		})
+		err := g.compute(ctx, func(t *transaction) error { return t.applyQueuedRecords(checkedHead) })
 		if errors.Is(err, errNotActive) {
 			return nil
 		} else if !errors.Is(err, errAccountBehind) {
@@ -76,6 +68,16 @@ func (g *group) applyQueue(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+func (t *transaction) applyQueuedRecords(checkedHead uint64) error {
+	records := t.group.getApplicableRecords()
+	for _, record := range records[:min(len(records), maxTransactionRecords)] {
+		if err := t.applyRecord(record, record.Sequence <= checkedHead); err != nil || t.status != statusActive {
+			return err
+		}
+	}
+	return nil
 }
 
 // fetchRecords queues the next records of the log, and reports those that are gone as a gap.
@@ -153,7 +155,7 @@ func (g *group) ensureCurrent(ctx context.Context) error {
 				return &missingLeafError{g.device.User(), g.id}
 			}
 		}
-		if err := sleep(ctx, computeBackoff(attemptCount, maxConflictDelay)); err != nil {
+		if err := sleep(ctx, computeBackoff(attemptCount, maxResyncDelay)); err != nil {
 			return err
 		}
 		if _, err := g.attemptResync(ctx); err != nil {

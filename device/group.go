@@ -60,7 +60,8 @@ const (
 
 // progress is the device's position in a group's log.
 type progress struct {
-	status groupStatus
+	status      groupStatus
+	memberCount uint32
 	// sequence is the last record that was applied or reported as a gap.
 	sequence uint64
 	// epoch is the highest epoch that the device has seen.
@@ -83,6 +84,8 @@ type groupView struct {
 	unusableJoin uint64
 	// resyncSequence and acceptedCount describe this device's accepted commits, applied or not.
 	resyncSequence, acceptedCount uint64
+	// sharedCount is the revocation count for which the group is in this device's share of a refresh.
+	sharedCount uint64
 	// isUnverified is set from loading until the head is read, since the store may be a backup.
 	isUnverified bool
 }
@@ -146,6 +149,7 @@ type group struct {
 	// stateMutex is held during computation, never during a network call. It precedes mutex.
 	stateMutex sync.Mutex
 	state      groupState
+	isCached   bool
 
 	mutex sync.Mutex
 	view  groupView
@@ -224,7 +228,7 @@ func (g *group) schedule() {
 	if d.config.DisableRefresh {
 		return
 	}
-	if view.isStale(d.refresher.enabledCount.Load()) {
+	if d.refresher.isDue(view) {
 		d.scheduleTask(&g.refreshTask, g.refreshLeaf)
 	}
 	if dueTime, isNeeded := view.getUpkeepTime(); isNeeded {

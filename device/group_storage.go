@@ -75,6 +75,47 @@ func (r *chunkReader) ReadAt(output []byte, offset int64) (count int, err error)
 	return count, nil
 }
 
+// stateCache lists the groups whose state is in memory, oldest first.
+type stateCache struct {
+	mutex  sync.Mutex
+	groups []*group
+}
+
+// cacheState lists g, whose stateMutex is held, and unloads old states beyond MaxLoadedGroups.
+func (g *group) cacheState() {
+	if g.isCached || g.state.mls == nil || g.device.writer == nil {
+		return
+	}
+	c := &g.device.stateCache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// Two candidates per insertion let the list shrink again after busy groups have kept it long.
+	for range min(len(c.groups)+1-g.device.config.MaxLoadedGroups, 2) {
+		oldest := c.groups[0]
+		if c.groups = c.groups[1:]; !oldest.tryUnload() {
+			c.groups = append(c.groups, oldest)
+		}
+	}
+	g.isCached, c.groups = true, append(c.groups, g)
+}
+
+func (g *group) tryUnload() bool {
+	if !g.stateMutex.TryLock() {
+		return false
+	}
+	defer g.stateMutex.Unlock()
+	if g.state.pendingCommit == nil && g.state.proposed == nil {
+		g.state, g.isCached = groupState{}, false
+	}
+	return !g.isCached
+}
+
+func (d *Device) isStateCacheFull() bool {
+	d.stateCache.mutex.Lock()
+	defer d.stateCache.mutex.Unlock()
+	return len(d.stateCache.groups) >= d.config.MaxLoadedGroups
+}
+
 func (g *group) loadState() error {
 	value, err := g.device.writer.get(statePrefix + g.id.String())
 	if err != nil {
@@ -138,7 +179,7 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 	e, name := stateEncoder{transaction: t}, t.group.id.String()
 	e.changes = append(e.changes, encodeChange(progressPrefix+name, &storepb.Progress{
 		Status: uint32(t.status), Sequence: t.sequence, Epoch: t.epoch, RevocationCount: t.revocationCount,
-		CredentialEpoch: t.credentialEpoch, RepairUnixMs: t.repairTime, UpdateUnixMs: t.updateTime,
+		CredentialEpoch: t.credentialEpoch, RepairUnixMs: t.repairTime, UpdateUnixMs: t.updateTime, MemberCount: t.memberCount,
 	}))
 	if t.mls == nil {
 		e.deleteTree()
@@ -161,7 +202,7 @@ func decodeProgress(value []byte) (progress, error) {
 	err := stored.UnmarshalVT(value)
 	return progress{
 		status: groupStatus(stored.Status), sequence: stored.Sequence, epoch: stored.Epoch, revocationCount: stored.RevocationCount,
-		credentialEpoch: stored.CredentialEpoch, repairTime: stored.RepairUnixMs, updateTime: stored.UpdateUnixMs,
+		credentialEpoch: stored.CredentialEpoch, repairTime: stored.RepairUnixMs, updateTime: stored.UpdateUnixMs, memberCount: stored.MemberCount,
 	}, err
 }
 

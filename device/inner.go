@@ -44,9 +44,8 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 }
 
 func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
-	id := c.device.ID()
+	id, previousCount := c.device.ID(), c.credential.RevocationCount
 	if c.pending != nil && c.pending.Commit != nil && bytes.Equal(c.pending.Commit.Marshal(), record.Body) {
-		previousCount := c.credential.RevocationCount
 		err := c.adoptTransition(c.pending, record)
 		if c.credential.RevocationCount > previousCount {
 			c.ownRemovalCount = c.credential.RevocationCount
@@ -88,7 +87,13 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 	case isResync:
 		return c.adoptSiblingResync(transition, record)
 	}
-	return c.adoptTransition(transition, record)
+	if err = c.adoptTransition(transition, record); c.credential.RevocationCount > previousCount {
+		devices, _ := c.inner.Devices()
+		helpers := slices.DeleteFunc(devices, func(key ed25519.PublicKey) bool { return bytes.Equal(key, record.DeviceKey) })
+		index := slices.IndexFunc(helpers, func(key ed25519.PublicKey) bool { return bytes.Equal(key, id[:]) })
+		c.share = refreshShare{c.credential.RevocationCount, max(index, 0), len(helpers)}
+	}
+	return err
 }
 
 // adoptTransition enters the inner epoch that record started.

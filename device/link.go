@@ -186,17 +186,25 @@ func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
 	if err != nil {
 		return ID{}, err
 	}
-	a, key := d.account, keyPackage.Leaf.SignatureKey
-	if err := a.operationMutex.lock(ctx); err != nil {
+	if err := d.account.addDevice(ctx, keyPackage); err != nil {
 		return ID{}, err
+	}
+	// The new device could not send from a leaf of the old last-resort package without a commit.
+	return ID(keyPackage.Leaf.SignatureKey), d.uploadKeyPackages(ctx, 0, true)
+}
+
+func (a *account) addDevice(ctx context.Context, keyPackage *mls.KeyPackage) error {
+	key := keyPackage.Leaf.SignatureKey
+	if err := a.operationMutex.lock(ctx); err != nil {
+		return err
 	}
 	defer a.operationMutex.unlock()
 	for attemptCount := 0; !readLocked(a, func() bool { return a.hasInnerLeaf(key) }); attemptCount++ {
 		if err := errors.Join(sleep(ctx, computeBackoff(attemptCount, maxConflictDelay)), a.attemptLink(ctx, keyPackage)); err != nil {
-			return ID{}, err
+			return err
 		}
 	}
-	return ID(key), nil
+	return nil
 }
 
 // findLinkRequest returns the inner KeyPackage whose own signature key matches code, so the service

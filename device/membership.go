@@ -125,17 +125,19 @@ func (d *Device) SyncGroup(ctx context.Context, id GroupID) error {
 	return g.sync(ctx)
 }
 
-// Sync reads the account and calls SyncGroup for each of its groups. A connected device stays
-// current without this; Sync is for a caller that must know that it is.
+// Sync reads the account, calls SyncGroup for each of its groups and waits for the store. A
+// connected device stays current without this; Sync is for a caller that must know that it is.
+// The account lists a group a moment after the commit that adds the user; SyncGroup has no such lag.
 func (d *Device) Sync(ctx context.Context) error {
 	if err := d.account.sync(ctx); err != nil {
 		return err
 	}
 	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().isMember() && !g.getView().needsJoin() })
-	return runParallel(ctx, len(groups), func(ctx context.Context, index int) error {
+	err := runParallel(ctx, len(groups), func(ctx context.Context, index int) error {
 		if err := cmp.Or(d.SyncGroup(ctx, groups[index].id), d.writer.waitForCapacity(ctx)); !errors.Is(err, ErrNotMember) {
 			return err
 		}
 		return nil
 	})
+	return cmp.Or(err, d.writer.flush(ctx))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,13 +17,18 @@ const (
 	refreshStallTimeout = time.Second
 	// maxCommitFailures is the number of errors after which a refresh stops using the local state.
 	maxCommitFailures = 2
+	// membersPerReplayRecord scales the replay limit with the size of the tree that a resync needs.
+	membersPerReplayRecord = 8
+	// unsharedGroupCount is about what the first sibling refreshes before another can have started.
+	unsharedGroupCount = 384
 )
 
 // processStart is the origin of monotonic times that are stored as integers.
 var processStart = time.Now()
 
 // refresher is the device's part in the refresh that follows a revocation. No device owns that job:
-// the sibling that made the inner Remove starts, and the others join in when progress stops.
+// the sibling that made the inner Remove starts, the others take a share, and each takes over the
+// rest when progress stops.
 type refresher struct {
 	// enabledCount is the revocation count up to which this device refreshes leaves.
 	enabledCount atomic.Uint64
@@ -31,6 +37,11 @@ type refresher struct {
 	progressTime atomic.Int64
 	idle         signal
 	takeoverTask task
+}
+
+// isDue reports that this device must refresh the leaf now.
+func (r *refresher) isDue(view groupView) bool {
+	return view.isStale(max(r.enabledCount.Load(), view.sharedCount))
 }
 
 func (r *refresher) recordProgress() {
@@ -84,6 +95,27 @@ func (d *Device) enableRefresh(revocationCount uint64) {
 	d.scheduleTask(&d.account.keyPackageTask, d.replenishKeyPackages)
 }
 
+// refreshShare is this device's part in a refresh that another sibling has started.
+type refreshShare struct {
+	revocationCount uint64
+	// index is the device's among the helperCount siblings that did not make the inner Remove.
+	index, helperCount int
+}
+
+// shareRefresh starts this device's share, from the end of the refresh order. The first sibling works
+// from the start through all groups, so nothing waits for a sibling that is offline or slow.
+func (d *Device) shareRefresh(share refreshShare) {
+	if share.helperCount == 0 || d.config.DisableSharedRefresh {
+		return
+	}
+	groups := slices.DeleteFunc(d.sortGroups(), func(g *group) bool { return !g.getView().isMember() })
+	for offset := range (len(groups) - unsharedGroupCount) / (share.helperCount + 1) {
+		g := groups[len(groups)-1-share.index-offset*share.helperCount]
+		g.updateView(func(view *groupView) { view.sharedCount = share.revocationCount })
+		g.schedule()
+	}
+}
+
 // takeOverRefresh enables the refresh once no sibling has made progress for TakeoverTimeout.
 func (d *Device) takeOverRefresh(ctx context.Context) error {
 	timeout := d.config.TakeoverTimeout + drawJitter(d.config.TakeoverTimeout/4)
@@ -102,7 +134,7 @@ func (d *Device) takeOverRefresh(ctx context.Context) error {
 // refreshLeaf is the background work that replaces a stale leaf (P3).
 func (g *group) refreshLeaf(ctx context.Context) error {
 	d := g.device
-	if !g.getView().isStale(d.refresher.enabledCount.Load()) {
+	if !d.refresher.isDue(g.getView()) {
 		return nil
 	}
 	d.refresher.beginWork()
@@ -113,7 +145,7 @@ func (g *group) refreshLeaf(ctx context.Context) error {
 	attemptCtx, failureCount := withPriority(ctx, priorityRefresh), 0
 	var result attemptResult
 	d.retry(ctx, func(ctx context.Context) (err error) {
-		for err == nil && g.getView().isStale(d.refresher.enabledCount.Load()) {
+		for err == nil && d.refresher.isDue(g.getView()) {
 			if result, err = g.attemptRefresh(attemptCtx, result, failureCount < maxCommitFailures); result.conflict != nil {
 				attemptCtx = transport.WithPriority(withPriority(ctx, priorityRetry))
 			}
@@ -124,6 +156,10 @@ func (g *group) refreshLeaf(ctx context.Context) error {
 		return err
 	})
 	d.refresher.recordProgress()
+	if d.isStateCacheFull() {
+		// The state can be unloaded only after its commit is applied. followLog repeats a failure.
+		_ = g.applyQueue(withPriority(ctx, priorityRetry))
+	}
 	if ctx.Err() == nil {
 		g.schedule()
 	}
@@ -141,19 +177,20 @@ func (g *group) attemptRefresh(ctx context.Context, previous attemptResult, uses
 		return attemptResult{}, err
 	}
 	isCurrent, err := g.replayShortBacklog(ctx)
-	if err != nil || !g.getView().isStale(g.device.refresher.enabledCount.Load()) {
+	if err != nil || !g.device.refresher.isDue(g.getView()) {
 		return attemptResult{}, err
 	} else if !isCurrent {
 		return g.attemptResync(ctx)
 	}
-	return g.attemptCommit(ctx, commitPlan{}, previous.conflict)
+	isObsolete := func(view groupView) bool { return !g.device.refresher.isDue(view) }
+	return g.attemptCommit(ctx, commitPlan{isObsolete: isObsolete}, previous.conflict)
 }
 
 // replayShortBacklog applies the known log if that takes at most one fetch of few records and bytes.
 func (g *group) replayShortBacklog(ctx context.Context) (isCurrent bool, err error) {
 	view := g.getView()
 	if queuedSequence := g.getQueuedSequence(); queuedSequence < view.head {
-		if view.head-queuedSequence > g.device.config.MaxReplayRecords {
+		if view.head-queuedSequence > g.device.config.MaxReplayRecords+uint64(view.memberCount/membersPerReplayRecord) {
 			return false, nil
 		}
 		request := &korvelv1.FetchRequest{AfterSequence: queuedSequence, UseReplayLimit: true}

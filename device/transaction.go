@@ -68,6 +68,7 @@ type transaction struct {
 func (g *group) update(change func(*transaction) error) error {
 	g.stateMutex.Lock()
 	defer g.stateMutex.Unlock()
+	defer g.cacheState()
 	previous := g.getView().progress
 	if previous.status == statusActive && g.state.mls == nil {
 		if err := g.loadState(); err != nil {
@@ -159,7 +160,7 @@ func (t *transaction) scaleByMembers(delay time.Duration) time.Duration {
 func (t *transaction) enterEpoch(next *mls.Group, ownLeaf *mls.LeafNode, operation *virtualclient.Operation) {
 	t.operations = append(t.operations, t.proposed...)
 	t.mls, t.proposals, t.pendingCommit, t.proposed = next, nil, nil, nil
-	t.status, t.epoch, t.repairTime = statusActive, next.Epoch(), 0
+	t.status, t.epoch, t.memberCount, t.repairTime = statusActive, next.Epoch(), uint32(next.Tree().MemberCount()), 0
 	t.removeSentMessages(func(sent *storepb.SentMessage) bool { return sent.Epoch+korvelv1.MessageEpochWindow < t.epoch })
 	if operation != nil {
 		t.operations = append(t.operations, operation)
@@ -293,11 +294,16 @@ func (t *transaction) processCommit(record *korvelv1.Record) (virtualclient.Proc
 		next, err := pending.next.WithPastEpochsFrom(t.mls)
 		return virtualclient.Processed{Group: next, Summary: pending.summary, Operation: pending.operation}, err
 	}
-	messages, err := parseMessages(slices.Concat([][]byte{record.Body}, t.proposals, record.Proposals))
+	d := t.group.device
+	commit, err := d.config.Shared.parseCommit(record.Body)
 	if err != nil {
 		return virtualclient.Processed{}, err
 	}
-	return t.group.device.keyring.ProcessCommit(t.mls, messages[0], messages[1:])
+	proposals, err := parseMessages(slices.Concat(t.proposals, record.Proposals))
+	if err != nil {
+		return virtualclient.Processed{}, err
+	}
+	return d.keyring.ProcessCommit(t.mls, commit, proposals)
 }
 
 func parseMessages(bodies [][]byte) (messages []*mls.Message, err error) {

@@ -154,7 +154,10 @@ func (s *scenario) createGroups(count int, otherUsers ...string) {
 	s.groups = make([]device.GroupID, count)
 	s.requireNoError(fixture.RunParallel(s.ctx, count, func(ctx context.Context, index int) (err error) {
 		s.groups[index], err = s.colleague.CreateGroupWith(ctx, append([]string{s.user}, otherUsers...)...)
-		return err
+		if err != nil {
+			return err
+		}
+		return s.laptop.SyncGroup(ctx, s.groups[index])
 	}))
 	s.requireNoError(s.laptop.Sync(s.ctx))
 }

@@ -239,6 +239,7 @@ type Progress struct {
 	CredentialEpoch uint64                 `protobuf:"varint,5,opt,name=credential_epoch,json=credentialEpoch,proto3" json:"credential_epoch,omitempty"`
 	RepairUnixMs    int64                  `protobuf:"varint,6,opt,name=repair_unix_ms,json=repairUnixMs,proto3" json:"repair_unix_ms,omitempty"`
 	UpdateUnixMs    int64                  `protobuf:"varint,7,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
+	MemberCount     uint32                 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -318,6 +319,13 @@ func (x *Progress) GetRepairUnixMs() int64 {
 func (x *Progress) GetUpdateUnixMs() int64 {
 	if x != nil {
 		return x.UpdateUnixMs
+	}
+	return 0
+}
+
+func (x *Progress) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
 	}
 	return 0
 }
@@ -658,7 +666,7 @@ const file_device_internal_storepb_store_proto_rawDesc = "" +
 	"\x10skipped_epoch_id\x18\x14 \x01(\fR\x0eskippedEpochId\x1aB\n" +
 	"\x14EpochSeenUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf6\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x99\x02\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -666,7 +674,8 @@ const file_device_internal_storepb_store_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x04 \x01(\x04R\x0frevocationCount\x12)\n" +
 	"\x10credential_epoch\x18\x05 \x01(\x04R\x0fcredentialEpoch\x12$\n" +
 	"\x0erepair_unix_ms\x18\x06 \x01(\x03R\frepairUnixMs\x12$\n" +
-	"\x0eupdate_unix_ms\x18\a \x01(\x03R\fupdateUnixMs\"\xfb\x01\n" +
+	"\x0eupdate_unix_ms\x18\a \x01(\x03R\fupdateUnixMs\x12!\n" +
+	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\xfb\x01\n" +
 	"\n" +
 	"GroupState\x12\x1b\n" +
 	"\tmls_state\x18\x01 \x01(\fR\bmlsState\x12\x1c\n" +

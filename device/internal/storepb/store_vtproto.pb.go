@@ -117,6 +117,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.CredentialEpoch = m.CredentialEpoch
 	r.RepairUnixMs = m.RepairUnixMs
 	r.UpdateUnixMs = m.UpdateUnixMs
+	r.MemberCount = m.MemberCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -483,6 +484,11 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemberCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberCount))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.UpdateUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UpdateUnixMs))
@@ -897,6 +903,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.UpdateUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UpdateUnixMs))
+	}
+	if m.MemberCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1858,6 +1867,25 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UpdateUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberCount", wireType)
+			}
+			m.MemberCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemberCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
