@@ -113,6 +113,16 @@ func (info derivationInfo) deriveLeafSecrets(context *mls.GroupContext) (*mls.Le
 	}, nil
 }
 
+// DeriveLeafSecrets returns the keys that an OperationLeafNode of any sibling
+// yields in a group. Only callers that audit a leaf need it.
+func (k *Keyring) DeriveLeafSecrets(operation *Operation, context *mls.GroupContext) (*mls.LeafSecrets, error) {
+	epoch, err := k.requireEpoch(operation.EpochID)
+	if err != nil {
+		return nil, err
+	}
+	return derivationInfo{epoch: epoch, operation: operation}.deriveLeafSecrets(context)
+}
+
 func (k *Keyring) beginLeafOperation(generation Generation, context *mls.GroupContext, source mls.LeafSource) (derivationInfo, *mls.LeafSecrets, error) {
 	epoch, operation, err := k.beginOperation(generation, OperationLeafNode)
 	if err != nil {

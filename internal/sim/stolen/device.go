@@ -54,6 +54,7 @@ type Device struct {
 	groups      map[device.GroupID]*heldGroup
 
 	unreservedGenerationCount atomic.Uint32
+	hasSearchedGenerations    atomic.Bool
 	exhaustiveTrialCount      atomic.Int64
 }
 

@@ -80,7 +80,8 @@ func (r *groupReplay) readRecord(record *korvelv1.Record, isProbe bool) error {
 		if err != nil {
 			return err
 		}
-		isExposed = isSecretKnown || slices.ContainsFunc(slices.Concat(summary.Added, summary.Updated), r.usesHeldDerivationEpoch)
+		isExposed = isSecretKnown || slices.ContainsFunc(slices.Concat(summary.Added, summary.Updated), r.usesHeldDerivationEpoch) ||
+			record.User == r.device.config.Secrets.User && r.device.searchGenerations(commit, r.search.public.Context())
 	}
 	if isExposed {
 		r.exposure.HighestEpoch = max(r.exposure.HighestEpoch, record.Epoch+1)

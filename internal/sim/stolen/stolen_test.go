@@ -97,7 +97,7 @@ func (f *fixture) commitRevocation(removesLaptop bool) {
 }
 
 func (f *fixture) appendRecord(kind korvelv1.Record_Kind, epoch uint64, body []byte) uint64 {
-	f.groupLog = append(f.groupLog, &korvelv1.Record{Sequence: uint64(len(f.groupLog) + 1), Kind: kind, Epoch: epoch, Body: body})
+	f.groupLog = append(f.groupLog, &korvelv1.Record{Sequence: uint64(len(f.groupLog) + 1), Kind: kind, Epoch: epoch, User: "kofi", Body: body})
 	return uint64(len(f.groupLog))
 }
 
@@ -129,6 +129,18 @@ func TestExposureEndsOnlyWithInnerRemove(t *testing.T) {
 			!slices.Equal(exposure.DecryptedSequences, f.probes[:test.expectedProbeCount]) {
 			t.Errorf("revocation count %d and exposure %+v do not match %+v", count, exposure, test)
 		}
+	}
+}
+
+func TestRefreshFromHeldOperationSecretIsExposed(t *testing.T) {
+	f := newFixture()
+	reused := mustSucceed(f.phone.DeriveLeafSecrets(&virtualclient.Operation{
+		EpochID: f.phone.Current().ID(), Type: virtualclient.OperationLeafNode, Leaf: 1, Generation: 5,
+	}, f.shared.Context()))
+	commit := mustSucceed(f.shared.Commit(mls.CommitOptions{Leaf: mls.LeafOptions{Extensions: mls.Extensions{}}, PathSecret: reused.PathSecret}))
+	f.appendRecord(korvelv1.Record_COMMIT, 1, commit.Message.Marshal())
+	if exposure := mustSucceed(f.stolen.ReadGroupLog(f.groupID[:], f.groupLog, nil, nil)); exposure.HighestEpoch != 2 {
+		t.Errorf("highest exposed epoch is %d, expected 2", exposure.HighestEpoch)
 	}
 }
 
