@@ -21,7 +21,10 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 	case korvelv1.AccountRecord_INNER_COMMIT:
 		return c.applyInnerCommit(record)
 	case korvelv1.AccountRecord_REVOCATION:
-		if c.stored.InnerIsLost || c.hasInnerLeaf(record.Body) {
+		if bytes.Equal(record.Body, d.getPublicKey()) {
+			d.stop(ErrRevoked)
+			return ErrRevoked
+		} else if c.stored.InnerIsLost || c.hasInnerLeaf(record.Body) {
 			c.stored.RevokedKeys = append(c.stored.RevokedKeys, record.Body)
 		}
 	case korvelv1.AccountRecord_KEY_PACKAGE_UPLOAD:

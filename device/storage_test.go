@@ -97,8 +97,7 @@ func TestDerivationEpochsAreDeletedAfterRevocations(t *testing.T) {
 	group := h.createGroup(phone, member)
 	for range 5 {
 		laptop := h.linkDevice(phone)
-		h.requireSuccess(phone.Revoke(h.ctx, laptop.ID()))
-		h.requireSuccess(phone.WatchRevocation(h.ctx, laptop.ID(), nil))
+		h.revokeDevice(phone, laptop)
 	}
 	h.waitUntil("one derivation epoch is left", func() bool {
 		epochCount, _ := h.measureStore(phone.Config.Store, "keyring/")

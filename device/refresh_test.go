@@ -1,0 +1,95 @@
+package device_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/fixture"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// countRefreshAttempts counts the refresh attempts, by external commit or not, in count.
+func countRefreshAttempts(count *atomic.Int64, isExternal bool) option {
+	return func(config *device.Config) {
+		config.Observe = func(observation device.Observation) {
+			if observation.Kind == device.ObservedCommitAttempt && observation.Refresh && observation.External == isExternal {
+				count.Add(1)
+			}
+		}
+	}
+}
+
+func (h *harness) revokeDevice(reporter, stolen *fixture.Device) {
+	h.Helper()
+	h.requireSuccess(reporter.Revoke(h.ctx, stolen.ID()))
+	h.requireSuccess(reporter.WatchRevocation(h.ctx, stolen.ID(), nil))
+}
+
+func TestRefreshCancelsTheLeaveOfARevokedDevice(t *testing.T) {
+	h := newHarness(t)
+	laptop, member := h.enrolUser(), h.enrolUser()
+	group := h.createGroup(laptop, member)
+	phone := h.linkDevice(laptop, withStore(nil), func(config *device.Config) { config.Shared = device.NewShared(64) })
+	member.Disconnect()
+	h.requireNoError(laptop.LeaveGroup(h.ctx, group))
+	h.requireNoError(phone.SyncGroup(h.ctx, group))
+	h.revokeDevice(phone, laptop)
+	h.requireNoError(phone.ResyncGroup(h.ctx, group))
+	member.Connect()
+	h.requireDelivery(group, phone, member)
+}
+
+func TestLargeBacklogIsReadAfterARefreshByResync(t *testing.T) {
+	for name, backlog := range map[string]struct{ count, size int }{"records": {20, 1}, "bytes": {2, device.MaxPlaintextBytes}} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			var resyncCount atomic.Int64
+			laptop, member := h.enrolUser(), h.enrolUser()
+			group := h.createGroup(laptop, member)
+			phone := h.linkDevice(laptop, countRefreshAttempts(&resyncCount, true))
+			phone.Disconnect()
+			for range backlog.count {
+				h.requireSuccess(member.Send(h.ctx, group, make([]byte, backlog.size)))
+			}
+			h.requireNoError(laptop.Close())
+			phone.Connect()
+			h.revokeDevice(phone, laptop)
+			// A conflict can carry a backlog of small records, if the heads arrive late.
+			if name == "bytes" && resyncCount.Load() == 0 {
+				t.Error("the refresh replayed the backlog, expected a resync")
+			}
+			for range backlog.count {
+				if event := h.receiveEvent(phone, device.EventMessage); len(event.Plaintext) != backlog.size {
+					t.Errorf("plaintext has %d bytes, expected %d", len(event.Plaintext), backlog.size)
+				}
+			}
+		})
+	}
+}
+
+func TestSiblingRefreshesItsShareWithoutTakeover(t *testing.T) {
+	const groupCount, shareSize = 404, 10
+	h := newHarness(t)
+	laptop := h.enrolUser()
+	h.requireNoError(fixture.RunParallel(h.ctx, groupCount, func(ctx context.Context, _ int) error { return getError(laptop.CreateGroup(ctx)) }))
+	var attemptCount atomic.Int64
+	phone := h.linkDevice(laptop, func(config *device.Config) { config.DisableRefresh = true })
+	tablet := h.linkDevice(laptop, countRefreshAttempts(&attemptCount, false), func(config *device.Config) {
+		config.TakeoverTimeout, config.MaxLoadedGroups = time.Hour, 4
+	})
+	h.requireSuccess(phone.Revoke(h.ctx, laptop.ID()))
+	var status *korvelv1.RevocationStatus
+	h.waitUntil("the tablet's share is refreshed", func() bool {
+		status, _ = tablet.GetRevocation(h.ctx, laptop.ID())
+		return status.GetRefreshedCount() >= shareSize
+	})
+	if status.PendingCount != groupCount-shareSize || attemptCount.Load() != shareSize {
+		t.Errorf("%d groups are pending after %d attempts, expected a share of %d", status.PendingCount, attemptCount.Load(), shareSize)
+	}
+	phone = h.reopenDevice(phone, phone.Config.Store)
+	h.requireSuccess(phone.WatchRevocation(h.ctx, laptop.ID(), nil))
+	h.requireSuccess(fixture.VerifyAgreement(h.ctx, phone, tablet))
+}
