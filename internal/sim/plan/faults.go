@@ -14,8 +14,11 @@ func (p *Plan) ListFaults() []workload.Fault {
 	if settings == nil {
 		return faults
 	}
-	kinds := []string{workload.FaultKill, workload.FaultPause, workload.FaultPartition, workload.FaultEmptyDisk, workload.FaultOldDisk}
-	const intactDiskKindCount = 3
+	kinds := []string{
+		workload.FaultKill, workload.FaultPause, workload.FaultPartition,
+		workload.FaultEmptyDisk, workload.FaultOldDisk, workload.FaultPartialPartition,
+	}
+	const quorumKindCount = 3
 	targets := []string{workload.TargetAny}
 	isReplicated := p.Workload.Cluster.NodeCount >= 3
 	if len(p.Revocations) > 0 && isReplicated {
@@ -33,7 +36,7 @@ func (p *Plan) ListFaults() []workload.Fault {
 		fault := workload.Fault{At: &workload.Duration{Duration: now}, Target: targets[random.IntN(len(targets))]}
 		kindCount := len(kinds)
 		if fault.Target == workload.TargetHotGroupQuorum || !isReplicated {
-			kindCount = intactDiskKindCount
+			kindCount = quorumKindCount
 		}
 		fault.Kind = kinds[random.IntN(kindCount)]
 		fault.Duration.Duration = time.Duration((0.1 + 0.9*random.Float64()) * float64(settings.MaxDuration.Duration))

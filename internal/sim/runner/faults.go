@@ -140,6 +140,10 @@ func (i *injector) injectFault(node *localcluster.Node, kind string) error {
 		return node.Pause()
 	case workload.FaultPartition:
 		return i.cluster.Isolate(node)
+	case workload.FaultPartialPartition:
+		nodes := i.cluster.Nodes()
+		peer := nodes[(slices.Index(nodes, node)+1)%len(nodes)]
+		return errors.Join(i.cluster.Block(node, peer), i.cluster.Block(peer, node))
 	case workload.FaultEmptyDisk:
 		return errors.Join(node.Kill(), node.EraseDisk())
 	case workload.FaultOldDisk:
@@ -153,7 +157,7 @@ func (i *injector) healFault(node *localcluster.Node, kind string) error {
 	switch kind {
 	case workload.FaultPause:
 		return node.Resume()
-	case workload.FaultPartition:
+	case workload.FaultPartition, workload.FaultPartialPartition:
 		i.cluster.Reconnect(node)
 		return nil
 	default:

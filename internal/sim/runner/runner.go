@@ -105,7 +105,7 @@ func (w *worker) connectCluster(ctx context.Context) (err error) {
 	} else {
 		w.cluster, err = localcluster.Start(ctx, localcluster.Options{
 			NodeCount: w.Workload.Cluster.NodeCount, Directory: filepath.Join(w.Directory, "cluster"),
-			EnablePartitions: w.hasFault(workload.FaultPartition),
+			EnablePartitions: w.hasFault(workload.FaultPartition) || w.hasFault(workload.FaultPartialPartition),
 		})
 		if err != nil {
 			return fmt.Errorf("start cluster: %w", err)

@@ -205,6 +205,7 @@ func (v *validator) checkFault(path string, f Fault, w *Workload) {
 	if f.AtProgress != nil {
 		checkBounds(v, path+"at_progress", *f.AtProgress, 0, 1)
 	}
-	needsReplicas := f.Kind == FaultEmptyDisk || f.Kind == FaultOldDisk || f.Target == TargetAccountFollower
+	v.require(f.Kind != FaultPartialPartition || f.Target != TargetHotGroupQuorum, "%skind %q needs a target of one node", path, f.Kind)
+	needsReplicas := f.Kind == FaultEmptyDisk || f.Kind == FaultOldDisk || f.Kind == FaultPartialPartition || f.Target == TargetAccountFollower
 	v.require(!needsReplicas || w.Cluster.NodeCount >= 3, "%skind %q on target %q needs cluster.nodes of at least 3", path, f.Kind, f.Target)
 }

@@ -41,6 +41,8 @@ const (
 	FaultPartition = "partition"
 	FaultEmptyDisk = "empty_disk"
 	FaultOldDisk   = "old_disk"
+	// FaultPartialPartition separates a node from one other node only.
+	FaultPartialPartition = "partial_partition"
 )
 
 // Values of Fault.Target.
@@ -55,7 +57,7 @@ const (
 var (
 	siblingStates = []string{SiblingOnline, SiblingCold, SiblingStale, SiblingRestored, SiblingOffline}
 	faultTargets  = []string{TargetAny, TargetAccountLeader, TargetAccountFollower, TargetHotGroupLeader, TargetHotGroupQuorum}
-	faultKinds    = []string{FaultKill, FaultPause, FaultPartition, FaultEmptyDisk, FaultOldDisk}
+	faultKinds    = []string{FaultKill, FaultPause, FaultPartition, FaultPartialPartition, FaultEmptyDisk, FaultOldDisk}
 	stolenActions = []string{
 		"send", "commit", "hijack_leaf", "upload_key_packages", "create_groups",
 		"race_inner_commits", "rejoin", "malformed_commit", "revoke_owner",
