@@ -34,7 +34,7 @@ var (
 	totalRate    = flag.Int("rate", -1, "writes per second over all nodes; 0 is idle, and -1 is as many as the window allows")
 	windowSize   = flag.Int("window", 4096, "limit of each node's outstanding writes")
 	duration     = flag.Duration("duration", 10*time.Second, "length of the measurement")
-	fault        = flag.String("fault", "", "signal for the first node after a third of the duration: kill or pause")
+	fault        = flag.String("fault", "", "fault of the first node after a third of the duration: kill, pause or erase")
 	workerID     = flag.Int("worker", 0, "run as this node (internal)")
 )
 
@@ -64,9 +64,9 @@ func main() {
 }
 
 func runCoordinator() (err error) {
-	signal, isKnown := map[string]syscall.Signal{"": 0, "kill": syscall.SIGKILL, "pause": syscall.SIGSTOP}[*fault]
+	signal, isKnown := map[string]syscall.Signal{"": 0, "erase": 0, "kill": syscall.SIGKILL, "pause": syscall.SIGSTOP}[*fault]
 	if !isKnown {
-		return fmt.Errorf("fault is %q, expected kill or pause", *fault)
+		return fmt.Errorf("fault is %q, expected kill, pause or erase", *fault)
 	}
 	directory, err := os.MkdirTemp("", "korvel-benchmark-")
 	if err != nil {

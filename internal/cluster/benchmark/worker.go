@@ -72,7 +72,12 @@ func (s *appendService) HandleRequest(request shard.Request) {
 
 func runWorker() error {
 	input, output := bufio.NewReader(os.Stdin), json.NewEncoder(os.Stdout)
-	node, err := startNode(input)
+	var config workerConfig
+	if line, err := input.ReadBytes('\n'); errors.Join(err, json.Unmarshal(line, &config)) != nil {
+		return fmt.Errorf("invalid worker configuration of %d bytes", len(line))
+	}
+	socket := os.NewFile(3, "listener")
+	node, err := startNode(config, socket)
 	if err != nil {
 		return err
 	}
@@ -88,7 +93,12 @@ func runWorker() error {
 			return err
 		}
 	}
-	measured := measureLoad(node)
+	var measured result
+	if *fault != "erase" || *workerID != 1 {
+		measured = measureLoad(node)
+	} else if err := measureRebuild(node, config, socket); err != nil {
+		return err
+	}
 	pprof.StopCPUProfile()
 	if err := output.Encode(measured); err != nil {
 		return err
@@ -97,16 +107,34 @@ func runWorker() error {
 	return err
 }
 
-func startNode(input *bufio.Reader) (*cluster.Node, error) {
-	var config workerConfig
-	line, readErr := input.ReadBytes('\n')
-	listener, listenErr := net.FileListener(os.NewFile(3, "listener"))
-	if err := errors.Join(readErr, listenErr, json.Unmarshal(line, &config)); err != nil {
+// measureRebuild restarts the node with an empty disk, and prints the time
+// until the cluster is healthy. This node sends no writes.
+func measureRebuild(node *cluster.Node, config workerConfig, socket *os.File) error {
+	time.Sleep(*duration / 3)
+	if err := errors.Join(node.Close(), os.RemoveAll(config.getDataDirectory())); err != nil {
+		return err
+	}
+	start := time.Now()
+	node, err := startNode(config, socket)
+	for err == nil && !node.GetStatus(context.Background()).Healthy {
+		time.Sleep(100 * time.Millisecond)
+	}
+	fmt.Fprintf(os.Stderr, "rebuild=%v peak_rss=%dMiB\n", time.Since(start).Round(time.Millisecond), readUsage().Maxrss>>10)
+	return err
+}
+
+func (c workerConfig) getDataDirectory() string {
+	return filepath.Join(c.Directory, fmt.Sprint(*workerID))
+}
+
+func startNode(config workerConfig, socket *os.File) (*cluster.Node, error) {
+	listener, err := net.FileListener(socket)
+	if err != nil {
 		return nil, err
 	}
 	return cluster.Start(cluster.Config{
 		NodeID: shard.NodeID(*workerID), Listener: listener, TLS: peertest.NewTLSConfig(config.Secret), InitialMembers: config.Members,
-		DataDirectory: filepath.Join(config.Directory, fmt.Sprint(*workerID)), RuntimeDirectory: filepath.Join(config.Directory, "run"),
+		DataDirectory: config.getDataDirectory(), RuntimeDirectory: filepath.Join(config.Directory, "run"),
 		Layout:   shard.Layout{AccountShardCount: 1, GroupShardCount: *shardCount},
 		Services: map[shard.Kind]shard.ServiceFactory{shard.KindAccount: newAppendService, shard.KindGroup: newAppendService},
 		Logger:   slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
