@@ -109,3 +109,14 @@ func (t *accountTable) fanOut(user string, update *korvelv1.AccountUpdate, now t
 		s.connection.outbox.pushAccountUpdate(update, encoded, s, now)
 	}
 }
+
+// removeFromIndex removes value from index[key], and deletes the key if no value remains.
+func removeFromIndex[V comparable](index map[string][]V, key string, value V) {
+	switch position := slices.Index(index[key], value); {
+	case position < 0:
+	case len(index[key]) == 1:
+		delete(index, key)
+	default:
+		index[key] = slices.Delete(index[key], position, position+1)
+	}
+}

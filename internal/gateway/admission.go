@@ -12,6 +12,8 @@ import (
 
 const (
 	maxSessionsPerDevice       = 16
+	maxInactiveSessionsPerUser = 2 * korvelv1.MaxDevices
+	inactiveSessionDivisor     = 10
 	maxSessionsPerConnection   = 16384
 	maxSubscriptionsPerSession = 32768
 	// requestOverheadBytes is charged for each request in addition to its size.

@@ -99,14 +99,25 @@ func TestSessionLimits(t *testing.T) {
 	runWithGateway(t, Limits{MaxSessions: maxSessionsPerDevice + 1}, func(t *testing.T, _ *backend, g *Gateway) {
 		client := connectClient(t, g)
 		first := client.openSession("kofi")
-		for range maxSessionsPerDevice - 1 {
+		for range maxSessionsPerDevice {
 			client.newSession("kofi").expectCode(first.buildAuthentication(), codeSuccess)
 		}
-		client.newSession("kofi").expectCode(first.buildAuthentication(), korvelv1.Error_OVERLOADED)
-		client.openSession("ama")
+		first.expectCode(buildFetch(testGroup), korvelv1.Error_OVERLOADED)
+		other := client.openSession("ama")
 		last := client.newSession("yaw")
 		last.expectCode(last.buildAuthentication(), korvelv1.Error_OVERLOADED)
-		first.expectCode(&korvelv1.Request{Body: &korvelv1.Request_CloseSession{CloseSession: &korvelv1.CloseSessionRequest{}}}, codeSuccess)
+		other.expectCode(&korvelv1.Request{Body: &korvelv1.Request_CloseSession{CloseSession: &korvelv1.CloseSessionRequest{}}}, codeSuccess)
 		last.expectCode(last.buildAuthentication(), codeSuccess)
+	})
+}
+
+func TestUnenrolledKeysCannotExhaustSessions(t *testing.T) {
+	runWithGateway(t, Limits{MaxSessions: 3}, func(t *testing.T, _ *backend, g *Gateway) {
+		client := connectClient(t, g)
+		client.openSession(unenrolledUser)
+		second := client.newSession(unenrolledUser)
+		second.expectCode(second.buildAuthentication(), korvelv1.Error_OVERLOADED)
+		client.openSession("kofi")
+		client.openSession("ama")
 	})
 }

@@ -18,6 +18,9 @@ import (
 // unenrolledUser is the only user whose devices are not active.
 const unenrolledUser = "unenrolled"
 
+// recordsPerCommit is the ratio of workloads/peak.toml.
+const recordsPerCommit = 21
+
 var testLayout = shard.Layout{AccountShardCount: 2, GroupShardCount: 8}
 
 // backend is a model of the account and group services, behind the real Publisher.
@@ -34,6 +37,7 @@ type backend struct {
 	groups          map[groupID]*modelGroup
 	revoked         []*servicepb.RevokedDevice
 	confirmedCursor uint64
+	recordCount     int
 	served          []*servicepb.DeviceRequest
 }
 
@@ -79,7 +83,11 @@ func (b *backend) appendRecord(id groupID, body []byte, added, removed []string)
 	for _, user := range added {
 		group.readable[user] = servicepb.UnlimitedSequence
 	}
-	event := &servicepb.GroupEvent{GroupId: id[:], Records: []*korvelv1.Record{{Sequence: group.head, Body: body}}, RemovedUsers: removed}
+	kind := korvelv1.Record_MESSAGE
+	if b.recordCount++; b.recordCount%recordsPerCommit == 0 {
+		kind = korvelv1.Record_COMMIT
+	}
+	event := &servicepb.GroupEvent{GroupId: id[:], Records: []*korvelv1.Record{{Sequence: group.head, Kind: kind, Body: body}}, RemovedUsers: removed}
 	b.publisher.PublishGroupEvents(servicepb.LocateGroup(testLayout, id[:]), []*servicepb.GroupEvent{event})
 	return group.head
 }

@@ -45,7 +45,7 @@ func connectClient(t testing.TB, g *Gateway) *testClient {
 	}
 	c.ctx, c.disconnect = context.WithCancel(t.Context())
 	c.resumeReading()
-	go func() { c.serveError <- g.ServeStream(c) }()
+	g.AcceptStream(c)
 	waitUntil(t, "Hello arrives", func() bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -226,4 +226,7 @@ func buildGroupID(index int) groupID {
 	return groupID{byte(index), byte(index >> 8), byte(index >> 16), byte(index >> 24)}
 }
 
-func (c *testClient) Abort(error) { c.disconnect() }
+func (c *testClient) Abort(cause error) {
+	c.disconnect()
+	c.serveError <- cause
+}

@@ -30,7 +30,7 @@ type Stream interface {
 	ReadFrame() ([]byte, error)
 	// WriteFrame takes ownership of a ServerFrame. It blocks while the client does not read.
 	WriteFrame([]byte) error
-	// Abort makes blocked and later calls fail.
+	// Abort is called once. It makes blocked and later calls fail.
 	Abort(cause error)
 }
 
@@ -48,22 +48,25 @@ type connection struct {
 	sessions map[uint32]*session
 }
 
-// ServeStream serves the sessions of stream until it fails or the gateway closes.
-func (g *Gateway) ServeStream(stream Stream) error {
+// AcceptStream serves the sessions of stream in the background, until it calls stream.Abort.
+func (g *Gateway) AcceptStream(stream Stream) {
 	if g.isDraining.Load() {
-		return errShuttingDown
+		stream.Abort(errShuttingDown)
+		return
 	}
 	c := &connection{gateway: g, stream: stream, serialNumber: g.serialNumber.Add(1), sessions: map[uint32]*session{}}
 	c.ctx, c.cancel = context.WithCancelCause(g.ctx)
 	c.outbox.connection = c
-	defer c.outbox.close()
-	context.AfterFunc(c.ctx, func() { stream.Abort(context.Cause(c.ctx)) })
-	defer context.AfterFunc(g.generation.Load(), func() {
+	cancelExpiry := context.AfterFunc(g.generation.Load(), func() {
 		time.AfterFunc(mathrand.N(connectionExpiryPeriod), func() { c.cancel(errHelloOutdated) })
-	})()
+	})
+	context.AfterFunc(c.ctx, func() {
+		cancelExpiry()
+		c.outbox.close()
+		stream.Abort(context.Cause(c.ctx))
+	})
 	c.sendHello()
-	c.readFrames()
-	return context.Cause(c.ctx)
+	go c.serveNextFrame()
 }
 
 func (c *connection) sendHello() {
@@ -73,14 +76,21 @@ func (c *connection) sendHello() {
 	c.outbox.sendField(fieldHello, encodeMessage(hello), nil)
 }
 
-func (c *connection) readFrames() {
-	for c.ctx.Err() == nil {
-		frame, err := c.stream.ReadFrame()
-		if err != nil {
-			c.cancel(err)
-		} else if err := visitFields(frame, c.handleField); err != nil {
-			c.cancel(fmt.Errorf("%w: %w", errMalformedFrame, err))
-		}
+// serveNextFrame continues in a new goroutine, so an idle connection has a minimal stack.
+func (c *connection) serveNextFrame() {
+	frame, err := c.stream.ReadFrame()
+	c.handleFrame(frame, err)
+}
+
+func (c *connection) handleFrame(frame []byte, readError error) {
+	if readError != nil {
+		c.cancel(readError)
+	} else if err := visitFields(frame, c.handleField); err != nil {
+		c.cancel(fmt.Errorf("%w: %w", errMalformedFrame, err))
+	}
+	if c.ctx.Err() == nil {
+		go c.serveNextFrame()
+		return
 	}
 	for _, s := range c.sessions {
 		s.end(errSessionClosed)
@@ -195,10 +205,10 @@ func (c *connection) registerSession(s *session, input *korvelv1.AuthenticateReq
 	if len(c.sessions) >= maxSessionsPerConnection {
 		return g.shedRequest("sessions", fmt.Sprintf("the connection has its maximum of %d sessions", maxSessionsPerConnection))
 	}
-	if !s.lease.registerSession(s) {
-		return g.shedRequest("sessions", fmt.Sprintf("the device has its maximum of %d sessions on this node", maxSessionsPerDevice))
-	}
 	g.sessionCount.Add(1)
+	if oldest := s.lease.registerSession(s); oldest != nil {
+		oldest.endAndNotify(g.shedRequest("sessions", "newer sessions of the same device or user replaced this one"))
+	}
 	c.sessions[s.id] = s
 	return nil
 }

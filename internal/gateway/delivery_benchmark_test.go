@@ -28,11 +28,11 @@ import (
 )
 
 var (
-	deviceCount       = flag.Int("devices", 10_000, "connections of BenchmarkDelivery")
-	gatewayCount      = flag.Int("gateways", 16, "gateways that share each group's online devices")
-	deliveryRate      = flag.Float64("rate", 2.8, "deliveries per second and device")
-	benchmarkInterval = flag.Duration("push-interval", 5*time.Millisecond, "Config.PushInterval")
-	deliveryProfile   = flag.String("delivery-profile", "", "file for the CPU profile of the measured phase")
+	deviceCount     = flag.Int("devices", 10_000, "connections of BenchmarkDelivery")
+	gatewayCount    = flag.Int("gateways", 16, "gateways that share each group's online devices")
+	deliveryRate    = flag.Float64("rate", 2.8, "deliveries per second and device")
+	benchmarkDelay  = flag.Duration("push-delay", 180*time.Millisecond, "Config.MaxPushDelay")
+	deliveryProfile = flag.String("delivery-profile", "", "file for the CPU profile of the measured phase")
 )
 
 const (
@@ -149,7 +149,7 @@ func measureDelivery(b *testing.B, transport string) {
 		}
 		model.appendRecord(buildGroupID(index), nil, users, nil)
 	}
-	e, _ := json.Marshal(startServer(b, model.startGateway(b, Config{PushInterval: *benchmarkInterval}), transport))
+	e, _ := json.Marshal(startServer(b, model.startGateway(b, Config{MaxPushDelay: *benchmarkDelay}), transport))
 	idleBytes, idleCPU := measureLiveBytes(), measureCPUSeconds(b)
 	clients := exec.CommandContext(b.Context(), os.Args[0], os.Args[1:]...)
 	clients.Env, clients.Stderr = append(os.Environ(), clientVariable+"="+string(e)), os.Stderr
@@ -163,7 +163,9 @@ func measureDelivery(b *testing.B, transport string) {
 	b.ReportMetric((measureCPUSeconds(b)-idleCPU)*1e6/float64(*deviceCount), "µs/connect")
 	runtime.GC()
 
-	deliveryCount := generateTraffic(b, model, groups)
+	// The first call warms up connections and the push delay. The second replaces its figure.
+	deliveryCount := generateTraffic(b, model, groups, time.Second) + generateTraffic(b, model, groups, benchmarkDuration)
+	time.Sleep(time.Second)
 	b.ReportMetric((measureLiveBytes()-idleBytes)/1e3/float64(*deviceCount), "KB/device")
 	if err := errors.Join(input.Close(), reports.Decode(&latencies), clients.Wait()); err != nil || len(latencies) != deliveryCount {
 		b.Fatalf("the devices received %d of %d records: %v", len(latencies), deliveryCount, err)
@@ -175,7 +177,7 @@ func measureDelivery(b *testing.B, transport string) {
 }
 
 // generateTraffic appends records at a fixed rate of deliveries, and reports their CPU time.
-func generateTraffic(b *testing.B, model *backend, groups [][]int) (deliveryCount int) {
+func generateTraffic(b *testing.B, model *backend, groups [][]int, duration time.Duration) (deliveryCount int) {
 	if file, err := os.Create(*deliveryProfile); err == nil && pprof.StartCPUProfile(file) == nil {
 		defer file.Close()
 		defer pprof.StopCPUProfile()
@@ -183,7 +185,7 @@ func generateTraffic(b *testing.B, model *backend, groups [][]int) (deliveryCoun
 	const zipfExponent = 0.7
 	random, body := rand.New(rand.NewPCG(3, 4)), make([]byte, benchmarkRecordBytes)
 	startCPU := measureCPUSeconds(b)
-	for start := time.Now(); time.Since(start) < benchmarkDuration; time.Sleep(time.Millisecond) {
+	for start := time.Now(); time.Since(start) < duration; time.Sleep(time.Millisecond) {
 		binary.BigEndian.PutUint64(body, uint64(time.Now().UnixNano()))
 		for due := int(time.Since(start).Seconds() * *deliveryRate * float64(*deviceCount)); deliveryCount < due; {
 			index := int(float64(len(groups)) * math.Pow(random.Float64(), 1/(1-zipfExponent)))
@@ -191,7 +193,6 @@ func generateTraffic(b *testing.B, model *backend, groups [][]int) (deliveryCoun
 			deliveryCount += len(groups[index])
 		}
 	}
-	time.Sleep(time.Second)
 	b.ReportMetric((measureCPUSeconds(b)-startCPU)*1e6/float64(deliveryCount), "µs/delivery")
 	return deliveryCount
 }

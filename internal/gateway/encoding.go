@@ -119,9 +119,10 @@ func parseRequest(encoded []byte) (request, error) {
 
 // groupUpdate is a korvelv1.GroupUpdate without session IDs.
 type groupUpdate struct {
-	id      groupID
-	head    uint64
-	encoded []byte
+	id       groupID
+	head     uint64
+	isUrgent bool
+	encoded  []byte
 }
 
 func newGroupUpdate(id groupID, head uint64, records []*korvelv1.Record) groupUpdate {
@@ -129,5 +130,6 @@ func newGroupUpdate(id groupID, head uint64, records []*korvelv1.Record) groupUp
 	if update.SizeVT() > maxPushedRecordBytes {
 		update.Records = nil
 	}
-	return groupUpdate{id, head, encodeMessage(&update)}
+	isUrgent := len(update.Records) == 0 || records[0].Kind != korvelv1.Record_MESSAGE
+	return groupUpdate{id, head, isUrgent, encodeMessage(&update)}
 }

@@ -32,23 +32,22 @@ type Config struct {
 	// BuildHello returns a new Hello with the service's public keys.
 	BuildHello func() *korvelv1.Hello
 	Limits     Limits
-	// PushInterval is the minimum time between two writes of pushes to one connection. A push to a
-	// quiet connection is not delayed.
-	PushInterval time.Duration
+	// MaxPushDelay is the time for which a heavily loaded gateway batches the pushes to a connection.
+	MaxPushDelay time.Duration
 }
 
 // Gateway is the device-facing part of a node. It is safe for concurrent use.
 type Gateway struct {
-	id           uint64
-	ctx          context.Context
-	cancel       context.CancelCauseFunc
-	goroutines   sync.WaitGroup
-	router       shard.Router
-	layout       shard.Layout
-	buildHello   func() *korvelv1.Hello
-	limits       Limits
-	pushInterval time.Duration
-	metrics      *metrics
+	id         uint64
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	router     shard.Router
+	layout     shard.Layout
+	buildHello func() *korvelv1.Hello
+	limits     Limits
+	pushDelay  pushDelay
+	metrics    *metrics
 
 	// Indexed by shard index.
 	leases        []*lease
@@ -60,19 +59,20 @@ type Gateway struct {
 	isDraining atomic.Bool
 	admission  admission
 	// sessionSetupUsage gives authentications and subscriptions together the budget of one shard.
-	sessionSetupUsage usage
-	serialNumber      atomic.Uint64
-	socketCount       atomic.Int64
-	inputBytes        atomic.Int64
-	sessionCount      atomic.Int64
-	outputBytes       atomic.Int64
+	sessionSetupUsage    usage
+	serialNumber         atomic.Uint64
+	socketCount          atomic.Int64
+	inputBytes           atomic.Int64
+	inactiveSessionCount atomic.Int64
+	sessionCount         atomic.Int64
+	outputBytes          atomic.Int64
 }
 
 // Start returns a running Gateway.
 func Start(config Config) *Gateway {
 	g := &Gateway{
 		id: rand.Uint64(), router: config.Router, layout: config.Router.Layout(), buildHello: config.BuildHello,
-		limits: config.Limits.WithDefaults(), pushInterval: config.PushInterval, shardUsage: map[shard.ID]*usage{},
+		limits: config.Limits.WithDefaults(), shardUsage: map[shard.ID]*usage{},
 	}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.admission.maxBytes, g.admission.seed = g.limits.MaxRequestBytes, maphash.MakeSeed()
@@ -90,6 +90,7 @@ func Start(config Config) *Gateway {
 		g.groupTables = append(g.groupTables, table)
 		g.startFeed(&table.feed, id, table)
 	}
+	g.goroutines.Go(func() { g.pushDelay.run(g.ctx, config.MaxPushDelay) })
 	g.router.RegisterNodeHandler(servicepb.NodeMethodPush, g.handlePush)
 	g.router.RegisterNodeHandler(servicepb.NodeMethodRequestRenewal, g.handleRenewalRequest)
 	return g

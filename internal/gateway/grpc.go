@@ -42,11 +42,10 @@ type deliveryServer struct {
 	gateway *Gateway
 }
 
-// Exchange reads in another goroutine, because only the handler's return interrupts a read.
 func (s deliveryServer) Exchange(stream korvelv1.Delivery_ExchangeServer) error {
 	client, _ := peer.FromContext(stream.Context())
-	adapter := grpcStream{stream, client.LocalAddr.(socketAddress).socket, make(chan error, 2)}
-	go func() { adapter.Abort(s.gateway.ServeStream(adapter)) }()
+	adapter := grpcStream{stream, client.LocalAddr.(socketAddress).socket, make(chan error, 1)}
+	s.gateway.AcceptStream(adapter)
 	err := <-adapter.causes
 	switch _, isStatus := status.FromError(err); {
 	case errors.Is(err, io.EOF):

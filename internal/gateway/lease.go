@@ -47,20 +47,27 @@ type lease struct {
 
 func (l *lease) isValid(now time.Duration) bool { return int64(now) < l.expiry.Load() }
 
-func (l *lease) registerSession(s *session) bool {
+// registerSession adds s. If its device, or its user's unenrolled keys together, have the maximum
+// number of sessions, it returns the oldest of those, which the caller must end.
+func (l *lease) registerSession(s *session) *session {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	sameDeviceCount := 0
+	var sameDevice, inactive []*session
 	for _, other := range l.sessions[s.user] {
 		if bytes.Equal(other.deviceKey, s.deviceKey) {
-			sameDeviceCount++
+			sameDevice = append(sameDevice, other)
+		} else if other.isOpen.Load() && !other.isActive.Load() {
+			inactive = append(inactive, other)
 		}
 	}
-	if sameDeviceCount >= maxSessionsPerDevice {
-		return false
-	}
 	l.sessions[s.user] = append(l.sessions[s.user], s)
-	return true
+	switch {
+	case len(sameDevice) >= maxSessionsPerDevice:
+		return sameDevice[0]
+	case len(inactive) >= maxInactiveSessionsPerUser:
+		return inactive[0]
+	}
+	return nil
 }
 
 func (l *lease) unregisterSession(s *session) {

@@ -35,9 +35,8 @@ type outbox struct {
 	isWriting  bool
 	isClosed   bool
 	timer      *time.Timer
-	isTimerSet bool
-	// nextPushTime is the earliest time of a write that only pushes cause.
-	nextPushTime time.Duration
+	// timerExpiry is 0 while the timer is not set.
+	timerExpiry time.Duration
 	// The notifications for a slow reader, or for sessions without a valid lease.
 	deferredGroups   map[deferredGroup]uint64
 	deferredAccounts map[*session][]byte
@@ -126,7 +125,14 @@ func (o *outbox) pushGroupUpdate(update groupUpdate, sessions []*session, now ti
 	if len(sessionIDs) > 0 {
 		o.appendField(fieldGroupUpdates, update.encoded, sessionIDs)
 	}
-	o.scheduleWriter(o.nextPushTime - now)
+	switch delay := o.connection.gateway.pushDelay.getDelay(update.isUrgent); {
+	case len(sessionIDs) == 0:
+		o.scheduleWriter(now, retryDelay)
+	case delay == 0 || o.byteCount.Load() >= fullBatchBytes:
+		o.startWriter()
+	default:
+		o.scheduleWriter(now, delay)
+	}
 }
 
 // pushAccountUpdate queues update, whose encoding is encoded, if s may be served at now (P6).
@@ -182,24 +188,22 @@ func (o *outbox) startWriter() {
 	}
 }
 
-func (o *outbox) scheduleWriter(delay time.Duration) {
-	switch {
-	case o.isWriting:
-	case delay <= 0 && len(o.frame) > 0:
-		o.startWriter()
-	case o.isTimerSet:
-	case o.timer == nil:
-		o.timer, o.isTimerSet = time.AfterFunc(delay, o.handleTimer), true
-	default:
+// scheduleWriter makes a writer run within delay.
+func (o *outbox) scheduleWriter(now, delay time.Duration) {
+	if o.isWriting || o.timerExpiry != 0 && o.timerExpiry <= now+delay {
+		return
+	}
+	if o.timerExpiry = now + delay; o.timer == nil {
+		o.timer = time.AfterFunc(delay, o.handleTimer)
+	} else {
 		o.timer.Reset(delay)
-		o.isTimerSet = true
 	}
 }
 
 func (o *outbox) handleTimer() {
 	o.mutex.Lock()
 	wasWriting := o.isWriting
-	o.isTimerSet, o.isWriting = false, true
+	o.timerExpiry, o.isWriting = 0, true
 	o.mutex.Unlock()
 	if !wasWriting {
 		o.writeFrames()
@@ -208,6 +212,7 @@ func (o *outbox) handleTimer() {
 
 func (o *outbox) writeFrames() {
 	for frame := o.takeFrame(); frame != nil; frame = o.takeFrame() {
+		o.connection.gateway.pushDelay.writeCount.Add(1)
 		if err := o.connection.stream.WriteFrame(frame); err != nil {
 			o.connection.cancel(err)
 			o.close()
@@ -220,27 +225,21 @@ func (o *outbox) writeFrames() {
 func (o *outbox) takeFrame() (frame []byte) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	hasDeferred := len(o.deferredGroups)+len(o.deferredAccounts) > 0 && !o.isClosed
+	if hasDeferred && len(o.fullFrames) == 0 && readClock() >= o.nextDeferredTime {
+		o.nextDeferredTime = readClock() + retryDelay
+		o.appendDeferred(readClock())
+	}
 	if len(o.fullFrames) > 0 {
 		frame, o.fullFrames[0] = o.fullFrames[0], nil
 		o.fullFrames = o.fullFrames[1:]
 		return frame
 	}
-	now := readClock()
-	hasDeferred := len(o.deferredGroups)+len(o.deferredAccounts) > 0 && !o.isClosed
-	if hasDeferred && now >= o.nextDeferredTime {
-		o.nextDeferredTime = now + retryDelay
-		o.appendDeferred(now)
-		if len(o.fullFrames) > 0 {
-			frame, o.fullFrames = o.fullFrames[0], o.fullFrames[1:]
-			return frame
-		}
-	}
 	if frame, o.frame = o.frame, nil; frame != nil {
-		o.nextPushTime = now + o.connection.gateway.pushInterval
 		return frame
 	}
 	if o.isWriting = false; hasDeferred {
-		o.scheduleWriter(retryDelay)
+		o.scheduleWriter(readClock(), retryDelay)
 	}
 	return nil
 }

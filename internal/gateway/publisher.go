@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -29,7 +28,6 @@ func (p *Publisher) WrapFactory(factory shard.ServiceFactory) shard.ServiceFacto
 			id:      replica.ShardID(),
 			router:  router,
 			streams: map[shard.NodeID]*pushStream{},
-			topics:  map[string][]*pushStream{},
 		}
 		p.services.Store(service.id, service)
 		return service
@@ -49,7 +47,7 @@ func (p *Publisher) PublishGroupEvents(id shard.ID, events []*servicepb.GroupEve
 	defer service.mutex.Unlock()
 	var recipients []*pushStream
 	for _, event := range events {
-		for _, stream := range service.topics[string(event.GroupId)] {
+		for stream := range service.topics.findStreams(topicKey(event.GroupId)) {
 			if stream.batch == nil {
 				recipients = append(recipients, stream)
 			}
@@ -66,7 +64,7 @@ func (p *Publisher) PublishGroupEvents(id shard.ID, events []*servicepb.GroupEve
 func (p *Publisher) PublishAccountUpdate(id shard.ID, user string, update *korvelv1.AccountUpdate) {
 	service := p.lockService(id)
 	defer service.mutex.Unlock()
-	for _, stream := range service.topics[user] {
+	for stream := range service.topics.findStreams(hashUser([]byte(user))) {
 		service.sendNextPush(stream, &servicepb.Push{User: user, AccountUpdate: update})
 	}
 }
@@ -75,7 +73,10 @@ func (p *Publisher) PublishAccountUpdate(id shard.ID, user string, update *korve
 func (p *Publisher) IsOnline(id shard.ID, user string) bool {
 	service := p.lockService(id)
 	defer service.mutex.Unlock()
-	return len(service.topics[user]) > 0
+	for range service.topics.findStreams(hashUser([]byte(user))) {
+		return true
+	}
+	return false
 }
 
 // publishingService adds push streams to the Service of one replica.
@@ -86,13 +87,14 @@ type publishingService struct {
 
 	mutex   sync.Mutex
 	streams map[shard.NodeID]*pushStream
-	topics  map[string][]*pushStream
+	topics  topicIndex
 }
 
 // pushStream is one gateway's subscription during one leadership.
 type pushStream struct {
 	node          shard.NodeID
 	id            uint64
+	slot          int
 	requestNumber uint64
 	pushCount     uint64
 	expiry        *time.Timer
@@ -138,17 +140,22 @@ func (s *publishingService) applyStreamRequest(leadership context.Context, node 
 	stream.requestNumber = request.RequestNumber
 	stream.expiry.Reset(streamTimeout)
 	for _, key := range request.UnsubscribeKeys {
-		removeFromIndex(s.topics, string(key), stream)
+		s.topics.unsubscribe(s.convertKey(key), stream)
 	}
 	for _, topic := range request.Subscribe.GetTopics() {
-		if streams := s.topics[string(topic.Key)]; !slices.Contains(streams, stream) {
-			s.topics[string(topic.Key)] = append(streams, stream)
-		}
+		s.topics.subscribe(s.convertKey(topic.Key), stream)
 	}
 	if request.ReceivedPushCount != stream.pushCount {
 		s.sendNextPush(stream, &servicepb.Push{}) // exposes the loss of the latest push
 	}
 	return true
+}
+
+func (s *publishingService) convertKey(key []byte) topicKey {
+	if s.id.Kind() == shard.KindGroup {
+		return topicKey(key)
+	}
+	return hashUser(key)
 }
 
 func (s *publishingService) openStream(leadership context.Context, node shard.NodeID, id uint64) {
@@ -158,6 +165,7 @@ func (s *publishingService) openStream(leadership context.Context, node shard.No
 	ctx, cancel := context.WithCancel(leadership)
 	stream := &pushStream{node: node, id: id, expiry: time.AfterFunc(streamTimeout, cancel)}
 	s.streams[node] = stream
+	s.topics.addStream(stream)
 	context.AfterFunc(ctx, func() { s.closeStream(stream) })
 }
 
@@ -166,9 +174,7 @@ func (s *publishingService) closeStream(stream *pushStream) {
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.streams, func(_ shard.NodeID, other *pushStream) bool { return other == stream })
 	s.sendPush(stream, &servicepb.Push{})
-	for key := range s.topics {
-		removeFromIndex(s.topics, key, stream)
-	}
+	s.topics.removeStream(stream)
 }
 
 func (s *publishingService) sendNextPush(stream *pushStream, push *servicepb.Push) {
@@ -181,15 +187,4 @@ func (s *publishingService) sendPush(stream *pushStream, push *servicepb.Push) {
 	push.ShardId, push.StreamId = uint32(s.id), stream.id
 	// The gateway detects a lost push by the number of the next one.
 	_ = s.router.SendToNode(stream.node, servicepb.NodeMethodPush, encodeMessage(push))
-}
-
-// removeFromIndex removes value from index[key], and deletes the key if no value remains.
-func removeFromIndex[V comparable](index map[string][]V, key string, value V) {
-	switch position := slices.Index(index[key], value); {
-	case position < 0:
-	case len(index[key]) == 1:
-		delete(index, key)
-	default:
-		index[key] = slices.Delete(index[key], position, position+1)
-	}
 }

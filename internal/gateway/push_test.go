@@ -118,8 +118,8 @@ func TestDisconnectReleasesAllState(t *testing.T) {
 		time.Sleep(2 * streamPollInterval)
 		for _, id := range testLayout.ListShards(shard.KindAccount, shard.KindGroup) {
 			service := b.publisher.lockService(id)
-			if len(service.topics) > 0 {
-				t.Errorf("shard %s still has %d topics", id, len(service.topics))
+			if len(service.topics.masks) > 0 {
+				t.Errorf("shard %s still has %d topics", id, len(service.topics.masks))
 			}
 			service.mutex.Unlock()
 		}

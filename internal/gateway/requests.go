@@ -73,7 +73,7 @@ func checkGroupID(id []byte) *korvelv1.Error {
 
 func (c *forwardedCall) start(refusal *korvelv1.Error) {
 	s := c.session
-	if refusal == nil && !s.isActive && !c.kind.allowsInactive {
+	if refusal == nil && !s.isActive.Load() && !c.kind.allowsInactive {
 		refusal = errDeviceInactive
 	}
 	if refusal != nil {
@@ -153,7 +153,7 @@ func (s *session) subscribe(r request) *korvelv1.Error {
 	}
 	s.subscriptionCount.Add(groupCount)
 	s.callWhenServable(func(refusal *korvelv1.Error) {
-		if refusal == nil && !s.isActive {
+		if refusal == nil && !s.isActive.Load() {
 			refusal = errDeviceInactive
 		}
 		if refusal != nil {

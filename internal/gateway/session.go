@@ -23,7 +23,7 @@ type session struct {
 	lease        *lease
 	endCause     atomic.Pointer[korvelv1.Error]
 	id           uint32
-	isActive     bool // valid once isOpen is set
+	isActive     atomic.Bool // valid once isOpen is set
 	isOpen       atomic.Bool
 	serialNumber uint64
 	user         string
@@ -34,9 +34,10 @@ type session struct {
 	subscriptionCount atomic.Int32 // includes queued subscriptions
 	usage             usage
 
-	mutex   sync.Mutex
-	waiters []func(*korvelv1.Error) // pipelined behind the authentication
-	topics  []*groupTopic
+	mutex             sync.Mutex
+	waiters           []func(*korvelv1.Error) // pipelined behind the authentication
+	topics            []*groupTopic
+	isCountedInactive bool
 }
 
 func verifyAuthentication(challenge []byte, input *korvelv1.AuthenticateRequest) *korvelv1.Error {
@@ -70,13 +71,28 @@ func (s *session) open(finish func(*korvelv1.AuthenticateResponse, error)) {
 			}
 			s.raiseRevocationCount(state.RevocationCount)
 			response := &korvelv1.AuthenticateResponse{State: state.State, RevocationCount: state.RevocationCount}
-			if s.isActive = state.State == korvelv1.Device_ACTIVE; !s.isActive {
-				finish(response, nil)
+			if s.isActive.Store(state.State == korvelv1.Device_ACTIVE); !s.isActive.Load() {
+				finish(response, s.reserveInactiveSession())
 				return
 			}
 			gateway.accountTables[s.lease.id.Index()].subscribe(s, func(err error) { finish(response, err) })
 		})
 	})
+}
+
+// reserveInactiveSession limits unenrolled keys, which anybody can create, to a fraction of the
+// node's sessions.
+func (s *session) reserveInactiveSession() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	g := s.connection.gateway
+	if g.inactiveSessionCount.Load() > g.limits.MaxSessions/inactiveSessionDivisor {
+		return g.shedRequest("sessions", "the node has too many sessions of unenrolled devices")
+	}
+	if s.isCountedInactive = !s.isEnded(); s.isCountedInactive {
+		g.inactiveSessionCount.Add(1)
+	}
+	return nil
 }
 
 // releaseWaiters marks the authentication as finished and resumes the pipelined requests.
@@ -188,8 +204,11 @@ func (s *session) end(cause *korvelv1.Error) bool {
 	s.mutex.Lock()
 	topics := s.topics
 	s.topics = nil
-	s.mutex.Unlock()
 	gateway := s.connection.gateway
+	if s.isCountedInactive {
+		gateway.inactiveSessionCount.Add(-1)
+	}
+	s.mutex.Unlock()
 	gateway.sessionCount.Add(-1)
 	s.lease.unregisterSession(s)
 	go func() {

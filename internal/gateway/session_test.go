@@ -19,7 +19,7 @@ func runWithGateway(t *testing.T, limits Limits, test func(t *testing.T, b *back
 	synctest.Test(t, func(t *testing.T) {
 		b := newBackend(t)
 		b.leaseTerm = 2 * time.Second
-		test(t, b, b.startGateway(t, Config{Limits: limits, PushInterval: 5 * time.Millisecond}))
+		test(t, b, b.startGateway(t, Config{Limits: limits, MaxPushDelay: 5 * time.Millisecond}))
 	})
 }
 
@@ -81,7 +81,7 @@ func TestRequestWithTwoBodiesEndsConnection(t *testing.T) {
 		client := connectClient(t, g)
 		client.input <- appendMessageField(nil, fieldRequests, encodeMessage(buildPing()), encodeMessage(buildFetch(testGroup)))
 		if err := <-client.serveError; !errors.Is(err, errMalformedFrame) {
-			t.Fatalf("ServeStream returned %v, expected errMalformedFrame", err)
+			t.Fatalf("the stream ended with %v, expected errMalformedFrame", err)
 		}
 	})
 }
@@ -202,7 +202,7 @@ func TestDrainAnswersRequestsInFlight(t *testing.T) {
 		sendReply()
 		s.expectResponseCode(id, codeSuccess)
 		if err := <-s.serveError; !errors.Is(err, errShuttingDown) {
-			t.Fatalf("ServeStream returned %v, expected errShuttingDown", err)
+			t.Fatalf("the stream ended with %v, expected errShuttingDown", err)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"time"
 )
 
 // freeInputBytes is the size of the partial frame that a socket may hold outside Limits.MaxInputBytes.
@@ -87,3 +88,10 @@ type socketAddress struct {
 	net.Addr
 	socket *socket
 }
+
+// SetWriteDeadline does nothing. The WebSocket library calls it for every message, and the outbox
+// already bounds what a blocked write can hold.
+func (s *socket) SetWriteDeadline(time.Time) error { return nil }
+
+// SetDeadline sets only the read deadline.
+func (s *socket) SetDeadline(deadline time.Time) error { return s.SetReadDeadline(deadline) }

@@ -24,10 +24,7 @@ func (g *Gateway) serveWebSocket(writer http.ResponseWriter, request *http.Reque
 		return // Upgrade has responded
 	}
 	// Returning from the handler frees the HTTP server's buffers and stack.
-	go func() {
-		defer connection.Close()
-		_ = g.ServeStream(webSocketStream{connection})
-	}()
+	g.AcceptStream(webSocketStream{connection})
 }
 
 // webSocketStream carries one frame in each binary message.

@@ -72,7 +72,7 @@ type SignInConfig struct {
 type ServiceConfig struct {
 	EvictionDelay  Duration `toml:"eviction_delay,omitempty"`
 	Retention      Duration `toml:"retention,omitempty"`
-	PushInterval   Duration `toml:"push_interval,omitempty"`
+	MaxPushDelay   Duration `toml:"max_push_delay,omitempty"`
 	WakeWebhookURL string   `toml:"wake_webhook_url,omitempty"`
 }
 

@@ -30,7 +30,7 @@ import (
 
 const (
 	drainTimeout        = 3 * time.Second
-	defaultPushInterval = 5 * time.Millisecond
+	defaultMaxPushDelay = 180 * time.Millisecond
 )
 
 // node is a running delivery node.
@@ -166,7 +166,7 @@ func (n *node) buildServices(ctx context.Context) map[shard.Kind]shard.ServiceFa
 func (n *node) startServers(listener net.Listener) error {
 	n.gateway = gateway.Start(gateway.Config{
 		Router: n.member.Router(), BuildHello: n.secrets.buildHello, Limits: n.config.Limits,
-		PushInterval: cmp.Or(n.config.Service.PushInterval.Duration, defaultPushInterval),
+		MaxPushDelay: cmp.Or(n.config.Service.MaxPushDelay.Duration, defaultMaxPushDelay),
 	})
 	n.server = gateway.NewServer(n.gateway, listener, n.secrets.newClientTLSConfig())
 	healthpb.RegisterHealthServer(n.server.GRPC, healthServer{node: n})
