@@ -3,12 +3,8 @@ package transport
 import (
 	"context"
 	"errors"
-	"net"
 	"sync"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -16,7 +12,6 @@ import (
 const (
 	// targetFrameBytes keeps frames short, because a node handles no request of a partial frame.
 	targetFrameBytes = 16 << 10
-	windowBytes      = 4 << 20
 )
 
 // connection is one Exchange stream to one node.
@@ -24,7 +19,7 @@ type connection struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	address string
-	stream  korvelv1.Delivery_ExchangeClient
+	stream  frameStream
 	hello   *korvelv1.Hello
 	health  health
 	wake    chan struct{}
@@ -49,26 +44,12 @@ func dialConnection(ctx context.Context, config Config, address string, timeout 
 	return c, nil
 }
 
-func (c *connection) openStream(config Config) error {
-	channel, err := grpc.NewClient("passthrough:///"+c.address,
-		grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)),
-		grpc.WithStaticStreamWindowSize(windowBytes),
-		grpc.WithStaticConnWindowSize(windowBytes),
-		grpc.WithDisableRetry(),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			socket, err := config.DialContext(ctx, "tcp", address)
-			if err != nil {
-				return nil, err
-			}
-			return monitoredSocket{socket, &c.health}, nil
-		}))
-	if err != nil {
-		return err
+func (c *connection) openStream(config Config) (err error) {
+	open := c.openGRPCStream
+	if config.UseWebSocket {
+		open = c.openWebSocketStream
 	}
-	context.AfterFunc(c.ctx, func() { _ = channel.Close() })
-	c.stream, err = korvelv1.NewDeliveryClient(channel).Exchange(c.ctx,
-		grpc.ForceCodecV2(korvelv1.Codec{}), grpc.MaxCallRecvMsgSize(korvelv1.MaxFrameBytes))
-	if err != nil {
+	if c.stream, err = open(config); err != nil {
 		return err
 	}
 	frame, err := c.stream.Recv()
@@ -145,7 +126,6 @@ func (c *connection) waitForResponse(ctx context.Context, reply <-chan *korvelv1
 func (c *connection) writeFrames() {
 	for {
 		if requests := c.takeBatch(); len(requests) > 0 {
-			// When Send fails, Recv returns the cause.
 			if c.stream.Send(&korvelv1.ClientFrame{Requests: requests}) != nil {
 				return
 			}

@@ -188,7 +188,12 @@ func (s *Session) Call(ctx context.Context, request *korvelv1.Request) (*korvelv
 			request = request.CloneVT()
 			request.GetSend().IsRetry = true
 		}
-		if conn.ctx.Err() == nil {
+		switch {
+		case conn.ctx.Err() != nil:
+		case ctx.Value(priorityKey{}) != nil:
+			// The delay of a refusal is meant for ordinary traffic.
+			sleep(ctx, computeBackoff(attemptCount))
+		default:
 			sleep(ctx, computeRetryDelay(refusal, attemptCount))
 		}
 	}

@@ -76,7 +76,7 @@ func (t *accountTable) takeBatch(request *servicepb.StreamRequest) func(*service
 	return func(heads *servicepb.HeadsResponse, err error) {
 		now := readClock()
 		for index, update := range heads.GetAccounts() {
-			t.updatePriority(users[index], update, now)
+			t.updatePriority(users[index], update)
 			if index < comparisonCount {
 				t.fanOut(users[index], update, now)
 			}
@@ -90,16 +90,16 @@ func (t *accountTable) takeBatch(request *servicepb.StreamRequest) func(*service
 func (t *accountTable) deliverPush(push *servicepb.Push) {
 	if push.AccountUpdate != nil {
 		now := readClock()
-		t.updatePriority(push.User, push.AccountUpdate, now)
+		t.updatePriority(push.User, push.AccountUpdate)
 		t.fanOut(push.User, push.AccountUpdate, now)
 	}
 }
 
 // updatePriority gives the sessions of user priority while a revocation of the account is not done.
-func (t *accountTable) updatePriority(user string, update *korvelv1.AccountUpdate, now time.Duration) {
+func (t *accountTable) updatePriority(user string, update *korvelv1.AccountUpdate) {
 	isPending := slices.ContainsFunc(update.Revocations, func(status *korvelv1.RevocationStatus) bool { return !status.Done })
 	for _, s := range t.topics[user] {
-		s.setRefreshing(isPending, now)
+		s.observeRevocations(update.RevocationCount, isPending)
 	}
 }
 

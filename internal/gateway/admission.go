@@ -5,8 +5,8 @@ import (
 	"hash/maphash"
 	"runtime"
 	"sync/atomic"
+	"time"
 
-	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -62,16 +62,21 @@ type admission struct {
 	seed     maphash.Seed
 	node     usage
 	groups   [groupBucketCount]usage
+	windows  []*window
+
+	admittedCount, refusedCount, retryDelay atomic.Int64
 }
 
-// permit is the share of the budgets that one request holds. Unused scopes are nil.
+// permit is the share of the budgets that one request holds. group may be nil.
 type permit struct {
-	cost                        int64
-	node, session, shard, group *usage
+	cost                 int64
+	node, session, group *usage
+	shard                *window
+	startTime            time.Duration
 }
 
 func (a *admission) newPermit(s *session, byteCount int) permit {
-	return permit{cost: int64(byteCount) + requestOverheadBytes, node: &a.node, session: &s.usage}
+	return permit{cost: int64(byteCount) + requestOverheadBytes, node: &a.node, session: &s.usage, startTime: readClock()}
 }
 
 func (a *admission) getGroupUsage(id []byte) *usage {
@@ -82,14 +87,15 @@ func (a *admission) getGroupUsage(id []byte) *usage {
 // limit takes a request of any size.
 func (a *admission) findExhaustedScope(p permit, hasPriority bool) string {
 	node, session := p.node.Load(), p.session.Load()
+	shard, limit := p.shard.usage.Load(), p.shard.limit.Load()
 	switch {
 	case hasPriority && session < a.maxBytes/4 && node < 2*a.maxBytes:
 		return ""
-	case session >= a.maxBytes/8, session >= fairShareBytes && node >= a.maxBytes/2:
+	case session >= a.maxBytes/8, session >= fairShareBytes && (node >= a.maxBytes/2 || shard >= limit*3/4):
 		return "session"
-	case p.group != nil && p.group.Load() >= a.maxBytes/32:
+	case p.group != nil && p.group.Load() >= min(a.maxBytes/32, limit/2):
 		return "group"
-	case p.shard != nil && p.shard.Load() >= a.maxBytes/4:
+	case shard >= limit:
 		return "shard"
 	case node >= a.maxBytes:
 		return "node"
@@ -100,7 +106,7 @@ func (a *admission) findExhaustedScope(p permit, hasPriority bool) string {
 func (p permit) release() { p.addUsage(-p.cost) }
 
 func (p permit) addUsage(delta int64) {
-	for _, scope := range [...]*usage{p.node, p.session, p.shard, p.group} {
+	for _, scope := range [...]*usage{p.node, p.session, &p.shard.usage, p.group} {
 		if scope != nil {
 			scope.Add(delta)
 		}
@@ -113,11 +119,13 @@ func (g *Gateway) acquirePermit(p permit, hasPriority bool) *korvelv1.Error {
 		return g.shedRequest(scope, "the "+scope+" has too many requests in flight")
 	}
 	p.addUsage(p.cost)
+	g.admission.admittedCount.Add(1)
 	return nil
 }
 
 // shedRequest counts a refusal and returns its error.
 func (g *Gateway) shedRequest(limit, message string) *korvelv1.Error {
 	g.metrics.shedRequests.WithLabelValues(limit).Inc()
-	return &korvelv1.Error{Code: korvelv1.Error_OVERLOADED, Message: message, RetryAfterMs: servicepb.OverloadRetryMilliseconds}
+	g.admission.refusedCount.Add(1)
+	return &korvelv1.Error{Code: korvelv1.Error_OVERLOADED, Message: message, RetryAfterMs: uint32(g.admission.getRetryDelay().Milliseconds())}
 }

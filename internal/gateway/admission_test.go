@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -69,7 +70,7 @@ func TestRevocationAndRefreshPassSaturatedNode(t *testing.T) {
 		phone.expectCode(&korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{}}}, codeSuccess)
 
 		publishStatus := func(isDone bool) {
-			update := &korvelv1.AccountUpdate{Revocations: []*korvelv1.RevocationStatus{{Done: isDone}}}
+			update := &korvelv1.AccountUpdate{RevocationCount: 1, Revocations: []*korvelv1.RevocationStatus{{Done: isDone}}}
 			b.publisher.PublishAccountUpdate(servicepb.LocateAccount(testLayout, "kofi"), "kofi", update)
 			synctest.Wait()
 		}
@@ -119,5 +120,33 @@ func TestUnenrolledKeysCannotExhaustSessions(t *testing.T) {
 		second.expectCode(second.buildAuthentication(), korvelv1.Error_OVERLOADED)
 		client.openSession("kofi")
 		client.openSession("ama")
+	})
+}
+
+// The shards serve 1,000 requests a second in arrival order, and clients offer 3,000.
+func TestOverloadKeepsSharedQueueShort(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		client, selectGroup := connectClient(t, g), newGroupGenerator()
+		var sessions []*testSession
+		for index := range 30 {
+			sessions = append(sessions, client.openSession(fmt.Sprint("user", index)))
+		}
+		const stepCount, servedPerStep = 1000, 10
+		queue, servedCount, maxQueueLength := b.holdReplies(servicepb.MethodDeviceRequest), 0, 0
+		for range stepCount {
+			for _, s := range sessions {
+				s.sendRequest(buildSend(selectGroup(), 1))
+			}
+			time.Sleep(10 * time.Millisecond)
+			maxQueueLength = max(maxQueueLength, len(queue))
+			for range min(servedPerStep, len(queue)) {
+				(<-queue)()
+				servedCount++
+			}
+		}
+		t.Logf("served %d requests with a queue of at most %d", servedCount, maxQueueLength)
+		if servedCount < stepCount*servedPerStep*95/100 || maxQueueLength > 1000 {
+			t.Error("expected 95% utilisation with at most one second of queue")
+		}
 	})
 }

@@ -167,7 +167,7 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 		lease: g.leases[servicepb.LocateAccount(g.layout, input.User).Index()],
 	}
 	permit := g.admission.newPermit(s, authenticationBytes)
-	permit.shard = &g.sessionSetupUsage
+	permit.shard = g.sessionSetupWindow
 	if refusal := g.acquirePermit(permit, false); refusal != nil {
 		return refusal
 	}

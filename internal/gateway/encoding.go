@@ -20,6 +20,8 @@ var (
 	fieldGroupUpdates      = findField(&korvelv1.ServerFrame{}, "group_updates")
 	fieldAccountUpdates    = findField(&korvelv1.ServerFrame{}, "account_updates")
 	fieldSessionEnds       = findField(&korvelv1.ServerFrame{}, "session_ends")
+	fieldResponseAccount   = findField(&korvelv1.Response{}, "account")
+	fieldRevocationCount   = findField(&korvelv1.AccountUpdate{}, "revocation_count")
 	fieldResponseID        = findField(&korvelv1.Response{}, "id")
 	fieldGroupSessionIDs   = findField(&korvelv1.GroupUpdate{}, "session_ids")
 	fieldAccountSessionIDs = findField(&korvelv1.AccountUpdate{}, "session_ids")
@@ -85,6 +87,17 @@ func visitFields(message []byte, visit func(wireField) error) error {
 		message = message[size:]
 	}
 	return nil
+}
+
+// findEncodedField returns the last field of message with the given number, or the zero value.
+func findEncodedField(message []byte, number protowire.Number) (found wireField) {
+	_ = visitFields(message, func(field wireField) error {
+		if field.number == number {
+			found = field
+		}
+		return nil
+	})
+	return found
 }
 
 // request is the envelope of a korvelv1.Request. Its slices alias encoded.

@@ -53,13 +53,15 @@ type Gateway struct {
 	leases        []*lease
 	accountTables []*accountTable
 	groupTables   []*groupTable
-	shardUsage    map[shard.ID]*usage
+	shardWindows  map[shard.ID]shardWindows
 
 	generation atomic.Pointer[connectionGeneration]
 	isDraining atomic.Bool
 	admission  admission
-	// sessionSetupUsage gives authentications and subscriptions together the budget of one shard.
-	sessionSetupUsage    usage
+	// sessionSetupWindow gives authentications and subscriptions together the budget of one shard.
+	// It records no latency, because one unavailable shard would shrink it for all.
+	sessionSetupWindow   *window
+	unlimitedWindow      window
 	serialNumber         atomic.Uint64
 	socketCount          atomic.Int64
 	inputBytes           atomic.Int64
@@ -72,10 +74,12 @@ type Gateway struct {
 func Start(config Config) *Gateway {
 	g := &Gateway{
 		id: rand.Uint64(), router: config.Router, layout: config.Router.Layout(), buildHello: config.BuildHello,
-		limits: config.Limits.WithDefaults(), shardUsage: map[shard.ID]*usage{},
+		limits: config.Limits.WithDefaults(), shardWindows: map[shard.ID]shardWindows{},
 	}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.admission.maxBytes, g.admission.seed = g.limits.MaxRequestBytes, maphash.MakeSeed()
+	g.sessionSetupWindow = g.admission.addWindow(0)
+	g.unlimitedWindow.limit.Store(2 * g.limits.MaxRequestBytes)
 	g.metrics = newMetrics()
 	g.generation.Store(newConnectionGeneration())
 	for _, id := range g.layout.ListShards(shard.KindAccount) {
@@ -90,7 +94,7 @@ func Start(config Config) *Gateway {
 		g.groupTables = append(g.groupTables, table)
 		g.startFeed(&table.feed, id, table)
 	}
-	g.goroutines.Go(func() { g.pushDelay.run(g.ctx, config.MaxPushDelay) })
+	g.goroutines.Go(func() { g.controlLoad(config.MaxPushDelay) })
 	g.router.RegisterNodeHandler(servicepb.NodeMethodPush, g.handlePush)
 	g.router.RegisterNodeHandler(servicepb.NodeMethodRequestRenewal, g.handleRenewalRequest)
 	return g
@@ -98,7 +102,7 @@ func Start(config Config) *Gateway {
 
 func (g *Gateway) startFeed(f *feed, id shard.ID, table topicTable) {
 	f.router, f.id, f.table, f.wake = g.router, id, table, make(wakeSignal, 1)
-	g.shardUsage[id] = &usage{}
+	g.shardWindows[id] = shardWindows{g.admission.addWindow(sendLatencyTarget), g.admission.addWindow(otherLatencyTarget)}
 	g.goroutines.Go(func() { f.run(g.ctx) })
 }
 
@@ -107,14 +111,7 @@ func (g *Gateway) getGroupTable(id []byte) *groupTable {
 }
 
 func (g *Gateway) handlePush(request shard.Request) {
-	var id shard.ID
-	// A push whose shard is unreadable or unknown counts as lost.
-	_ = visitFields(request.Payload, func(field wireField) error {
-		if field.number == fieldPushShardID {
-			id = shard.ID(field.varint)
-		}
-		return nil
-	})
+	id := shard.ID(findEncodedField(request.Payload, fieldPushShardID).varint)
 	switch {
 	case id.Index() >= g.layout.CountShards(id.Kind()):
 	case id.Kind() == shard.KindGroup:
@@ -139,18 +136,18 @@ func (g *Gateway) CheckReadiness(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	results := make(chan error, len(g.shardUsage))
-	for id := range g.shardUsage {
+	results := make(chan error, len(g.shardWindows))
+	for id := range g.shardWindows {
 		servicepb.GetHeads.CallAsync(ctx, g.router, id, &servicepb.HeadsRequest{}, func(_ *servicepb.HeadsResponse, err error) { results <- err })
 	}
 	var failures []error
-	for range g.shardUsage {
+	for range g.shardWindows {
 		if err := <-results; err != nil {
 			failures = append(failures, err)
 		}
 	}
-	if 2*len(failures) >= len(g.shardUsage) {
-		return fmt.Errorf("%d of %d shards are unreachable, for example: %w", len(failures), len(g.shardUsage), failures[0])
+	if 2*len(failures) >= len(g.shardWindows) {
+		return fmt.Errorf("%d of %d shards are unreachable, for example: %w", len(failures), len(g.shardWindows), failures[0])
 	}
 	return nil
 }

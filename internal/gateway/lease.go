@@ -174,7 +174,7 @@ func (l *lease) applyRevocation(device *servicepb.RevokedDevice) {
 		if bytes.Equal(s.deviceKey, device.DeviceKey) {
 			s.endAndNotify(korvelv1.Errorf(korvelv1.Error_DEVICE_REVOKED, "device %x is revoked", s.deviceKey))
 		} else {
-			s.raiseRevocationCount(device.RevocationCount)
+			s.observeRevocations(device.RevocationCount, true)
 		}
 	}
 }

@@ -1,20 +1,15 @@
 package gateway
 
 import (
-	"context"
 	"runtime"
 	"sync/atomic"
 	"time"
-
-	"korvel.example/korvel/internal/shard"
 )
 
 const (
 	// saturatingWriteRate is the number of writes per second and core at which pushes wait for the
 	// maximum delay. It costs about a tenth of a core.
 	saturatingWriteRate = 3000
-	writeRateInterval   = 100 * time.Millisecond
-	writeRateSmoothing  = 0.2
 	// Commits and notifications wait a fraction of the delay, because a device that lacks a commit
 	// loses its next epoch race.
 	urgentDelayDivisor = 8
@@ -27,16 +22,15 @@ const (
 // It is negligible on a lightly loaded node. See journal/push-transport.md.
 type pushDelay struct {
 	writeCount atomic.Int64
+	load       float64
 	current    atomic.Int64
 }
 
-func (d *pushDelay) run(ctx context.Context, maximum time.Duration) {
-	load := 0.0
-	for shard.SleepContext(ctx, writeRateInterval) {
-		rate := float64(d.writeCount.Swap(0)) / writeRateInterval.Seconds() / float64(runtime.GOMAXPROCS(0))
-		load += (rate/saturatingWriteRate - load) * writeRateSmoothing
-		d.current.Store(int64(time.Duration(min(1, load*load) * float64(maximum)).Truncate(time.Millisecond)))
-	}
+// adjustDelay is called once in each controlInterval.
+func (d *pushDelay) adjustDelay(maximum time.Duration) {
+	rate := float64(d.writeCount.Swap(0)) / controlInterval.Seconds() / float64(runtime.GOMAXPROCS(0))
+	d.load += (rate/saturatingWriteRate - d.load) * smoothingFactor
+	d.current.Store(int64(time.Duration(min(1, d.load*d.load) * float64(maximum)).Truncate(time.Millisecond)))
 }
 
 func (d *pushDelay) getDelay(isUrgent bool) time.Duration {

@@ -40,6 +40,8 @@ type requestKind struct {
 	// outlivesSession marks a response that is sent even after its session ended, because it holds
 	// no record from after the request.
 	outlivesSession bool
+	// waitsInShard marks a long poll.
+	waitsInShard bool
 }
 
 var requestKinds = indexRequestKinds([]requestKind{
@@ -50,7 +52,7 @@ var requestKinds = indexRequestKinds([]requestKind{
 
 	{name: "enrol", destination: destinationOwnAccount, allowsInactive: true},
 	{name: "request_link", destination: destinationOwnAccount, allowsInactive: true},
-	{name: "get_link", destination: destinationOwnAccount, allowsInactive: true},
+	{name: "get_link", destination: destinationOwnAccount, waitsInShard: true, allowsInactive: true},
 	{name: "inner_commit", destination: destinationOwnAccount, maxBytes: largeRequestBytes, hasPriority: true},
 	{name: "inner_message", destination: destinationOwnAccount, maxBytes: largeRequestBytes},
 	{name: "get_inner_group", destination: destinationOwnAccount},

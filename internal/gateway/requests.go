@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"sync/atomic"
-	"time"
 
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
@@ -17,13 +16,12 @@ var errDeviceInactive = korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "the s
 // forwardedCall is a device request on its way to a shard's leader. The peer transport batches the
 // calls to each node, and each is answered separately.
 type forwardedCall struct {
-	session   *session
-	kind      *requestKind
-	id        uint64
-	shardID   shard.ID
-	permit    permit
-	encoded   []byte
-	startTime time.Duration
+	session *session
+	kind    *requestKind
+	id      uint64
+	shardID shard.ID
+	permit  permit
+	encoded []byte
 }
 
 func (s *session) forwardRequest(r request) *korvelv1.Error {
@@ -33,16 +31,22 @@ func (s *session) forwardRequest(r request) *korvelv1.Error {
 		return refusal
 	}
 	permit := g.admission.newPermit(s, len(r.encoded))
-	if permit.shard = g.shardUsage[shardID]; r.kind.destination == destinationGroup {
+	if permit.shard = g.shardWindows[shardID].other; r.kind.name == "send" {
+		permit.shard = g.shardWindows[shardID].send
+	}
+	hasPriority := r.kind.hasPriority || r.kind.name != "send" && s.isRefreshing()
+	if hasPriority || r.kind.waitsInShard {
+		permit.shard = &g.unlimitedWindow // its latency says nothing about congestion
+	} else if r.kind.destination == destinationGroup {
 		permit.group = g.admission.getGroupUsage(r.groupID)
 	}
-	if refusal := g.acquirePermit(permit, r.kind.hasPriority || r.kind.name != "send" && s.isRefreshing()); refusal != nil {
+	if refusal := g.acquirePermit(permit, hasPriority); refusal != nil {
 		return refusal
 	}
 	// Copying the request releases its frame. The caller is appended once it is authenticated.
 	encoded := appendMessageField(make([]byte, 0, len(r.encoded)+len(s.user)+64), fieldDeviceRequest, r.encoded, nil)
-	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, permit: permit, encoded: encoded, startTime: readClock()}
-	if s.isOpen.Load() && s.isServable(call.startTime) {
+	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, permit: permit, encoded: encoded}
+	if s.isOpen.Load() && s.isServable(permit.startTime) {
 		call.start(nil)
 	} else {
 		s.callWhenServable(call.start)
@@ -88,6 +92,9 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 }
 
 func (c *forwardedCall) handleReply(response []byte, err error) {
+	if c.kind.hasPriority {
+		c.session.observeResponse(response)
+	}
 	switch s := c.session; {
 	case err != nil:
 		c.fail(servicepb.ConvertError(err))
@@ -118,7 +125,9 @@ func (c *forwardedCall) fail(refusal *korvelv1.Error) {
 
 func (c *forwardedCall) respond(response []byte) {
 	connection := c.session.connection
-	connection.gateway.metrics.requestDurations[c.kind].Observe((readClock() - c.startTime).Seconds())
+	now := readClock()
+	c.permit.shard.recordCompletion(c.permit.startTime, now)
+	connection.gateway.metrics.requestDurations[c.kind].Observe((now - c.permit.startTime).Seconds())
 	connection.outbox.sendResponse(c.id, response)
 	c.permit.release()
 }
@@ -147,7 +156,7 @@ func (s *session) subscribe(r request) *korvelv1.Error {
 		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the session would have %d subscriptions, the limit is %d", total, maxSubscriptionsPerSession)
 	}
 	call := &subscribeCall{outbox: &s.connection.outbox, id: r.id, permit: g.admission.newPermit(s, len(input.Groups)*subscriptionBytes)}
-	call.permit.shard = &g.sessionSetupUsage
+	call.permit.shard = g.sessionSetupWindow
 	if refusal := g.acquirePermit(call.permit, s.isRefreshing()); refusal != nil {
 		return refusal
 	}

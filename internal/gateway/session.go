@@ -13,7 +13,7 @@ import (
 )
 
 // refreshPriorityDuration bounds the priority that one pending revocation gives a session.
-const refreshPriorityDuration = 2 * time.Minute
+const refreshPriorityDuration = 10 * time.Minute
 
 var errSessionClosed = korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "the session is not open: authenticate first")
 
@@ -69,7 +69,7 @@ func (s *session) open(finish func(*korvelv1.AuthenticateResponse, error)) {
 				finish(nil, err)
 				return
 			}
-			s.raiseRevocationCount(state.RevocationCount)
+			s.observeRevocations(state.RevocationCount, true)
 			response := &korvelv1.AuthenticateResponse{State: state.State, RevocationCount: state.RevocationCount}
 			if s.isActive.Store(state.State == korvelv1.Device_ACTIVE); !s.isActive.Load() {
 				finish(response, s.reserveInactiveSession())
@@ -148,21 +148,26 @@ func (s *session) addWaiter(callback func(*korvelv1.Error)) bool {
 	return true
 }
 
-func (s *session) raiseRevocationCount(count uint64) {
+// observeRevocations records the account's revocation count, and whether a revocation is not done.
+// Grants, pushes and responses overtake each other, so it ignores an older count.
+func (s *session) observeRevocations(count uint64, isPending bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if count > s.revocationCount.Load() {
-		s.revocationCount.Store(count)
+	switch known := s.revocationCount.Load(); {
+	case count < known:
+		return
+	case !isPending:
+		s.priorityExpiry.Store(0)
+	case count > known:
 		s.priorityExpiry.Store(int64(readClock() + refreshPriorityDuration))
 	}
+	s.revocationCount.Store(count)
 }
 
-func (s *session) setRefreshing(isPending bool, now time.Duration) {
-	if isPending {
-		s.priorityExpiry.CompareAndSwap(0, int64(now+refreshPriorityDuration))
-	} else {
-		s.priorityExpiry.Store(0)
-	}
+// observeResponse gives s priority before its device learns of a revocation from response.
+func (s *session) observeResponse(response []byte) {
+	update := findEncodedField(response, fieldResponseAccount).bytes
+	s.observeRevocations(findEncodedField(update, fieldRevocationCount).varint, true)
 }
 
 func (s *session) isRefreshing() bool {

@@ -35,8 +35,8 @@ type Node struct {
 	pastUsage Usage
 }
 
-// Ports are below the ephemeral range, so no outgoing connection takes that of a stopped node.
-const firstPort, portCount = 10000, 22000
+// Ports are below every common ephemeral range, so no outgoing connection takes that of a stopped node.
+const firstPort, portCount = 10000, 6384
 
 var (
 	portOffset         = rand.Int64N(portCount)

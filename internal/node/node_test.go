@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/node"
@@ -42,7 +43,9 @@ func startFixture(t *testing.T, options localcluster.Options) (context.Context, 
 
 func enrolUser(ctx context.Context, t *testing.T, f *fixture.Fixture, user string) *fixture.Device {
 	t.Helper()
-	enrolled, err := f.StartDevice(ctx, device.Enrol, f.BuildConfig(user, "phone"))
+	config := f.BuildConfig(user, "phone")
+	config.Client = f.Dial(transport.Config{UseWebSocket: user == "receiver"})
+	enrolled, err := f.StartDevice(ctx, device.Enrol, config)
 	requireNoError(t, err)
 	return enrolled
 }

@@ -1,0 +1,80 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"sync"
+
+	"github.com/gorilla/websocket"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const windowBytes = 4 << 20
+
+// frameStream is the Exchange stream over gRPC or WebSocket. When Send fails, Recv returns the cause.
+type frameStream interface {
+	Send(*korvelv1.ClientFrame) error
+	Recv() (*korvelv1.ServerFrame, error)
+}
+
+// dialSocket returns a monitored socket that is closed when the connection ends.
+func (c *connection) dialSocket(ctx context.Context, config Config) (net.Conn, error) {
+	socket, err := config.DialContext(ctx, "tcp", c.address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
+	return monitoredSocket{socket, &c.health}, nil
+}
+
+func (c *connection) openGRPCStream(config Config) (frameStream, error) {
+	channel, err := grpc.NewClient("passthrough:///"+c.address,
+		grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithDisableRetry(),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return c.dialSocket(ctx, config) }))
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(c.ctx, func() { _ = channel.Close() })
+	return korvelv1.NewDeliveryClient(channel).Exchange(c.ctx,
+		grpc.ForceCodecV2(korvelv1.Codec{}), grpc.MaxCallRecvMsgSize(korvelv1.MaxFrameBytes))
+}
+
+var writeBufferPool sync.Pool
+
+func (c *connection) openWebSocketStream(config Config) (frameStream, error) {
+	dialer := websocket.Dialer{
+		TLSClientConfig: config.TLS, WriteBufferSize: 2 * targetFrameBytes, WriteBufferPool: &writeBufferPool,
+		NetDialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dialSocket(ctx, config) },
+	}
+	socket, _, err := dialer.DialContext(c.ctx, "wss://"+c.address+korvelv1.WebSocketPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	socket.SetReadLimit(korvelv1.MaxFrameBytes)
+	return webSocketStream{socket}, nil
+}
+
+type webSocketStream struct{ socket *websocket.Conn }
+
+func (s webSocketStream) Send(frame *korvelv1.ClientFrame) error {
+	encoded, err := frame.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return s.socket.WriteMessage(websocket.BinaryMessage, encoded)
+}
+
+func (s webSocketStream) Recv() (*korvelv1.ServerFrame, error) {
+	_, encoded, err := s.socket.ReadMessage()
+	if err != nil {
+		return nil, err
+	}
+	frame := &korvelv1.ServerFrame{}
+	return frame, frame.UnmarshalVT(encoded)
+}
