@@ -176,7 +176,7 @@ func (g *group) attemptRefresh(ctx context.Context, previous attemptResult, uses
 	} else if err := sleep(ctx, computeConflictDelay(previous.conflict, 0)); err != nil {
 		return attemptResult{}, err
 	}
-	isCurrent, err := g.replayShortBacklog(ctx)
+	isCurrent, err := g.replayShortBacklog(ctx, previous.conflict)
 	if err != nil || !g.device.refresher.isDue(g.getView()) {
 		return attemptResult{}, err
 	} else if !isCurrent {
@@ -187,20 +187,27 @@ func (g *group) attemptRefresh(ctx context.Context, previous attemptResult, uses
 }
 
 // replayShortBacklog applies the known log if that takes at most one fetch of few records and bytes.
-func (g *group) replayShortBacklog(ctx context.Context) (isCurrent bool, err error) {
+func (g *group) replayShortBacklog(ctx context.Context, conflict *korvelv1.Conflict) (isCurrent bool, err error) {
 	view := g.getView()
-	if queuedSequence := g.getQueuedSequence(); queuedSequence < view.head {
-		if view.head-queuedSequence > g.device.config.MaxReplayRecords+uint64(view.memberCount/membersPerReplayRecord) {
+	target := view.head
+	if conflict.GetReservedMs() > 0 || conflict.GetSubmitProposal() {
+		// While the epoch is held, later records are messages, which are not worth a round trip.
+		target = conflict.HeadSequence
+	}
+	if queuedSequence := g.getQueuedSequence(); queuedSequence < target {
+		// A resync takes an epoch of its own, so where other users wait, a larger fetch is cheaper.
+		isContended := conflict.GetSubmitProposal() || len(conflict.GetProposals()) > 0
+		if !isContended && target-queuedSequence > g.device.config.MaxReplayRecords+uint64(view.memberCount/membersPerReplayRecord) {
 			return false, nil
 		}
-		request := &korvelv1.FetchRequest{AfterSequence: queuedSequence, UseReplayLimit: true}
+		request := &korvelv1.FetchRequest{AfterSequence: queuedSequence, UseReplayLimit: !isContended}
 		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 		g.enqueue(response.GetFetch().GetHeadSequence(), response.GetFetch().GetRecords(), math.MaxInt)
-		if err != nil || g.getQueuedSequence() < view.head {
+		if err != nil || g.getQueuedSequence() < target {
 			return false, err
 		}
 	}
-	for err == nil && len(g.getApplicableRecords()) > 0 && g.getView().sequence < view.head {
+	for err == nil && len(g.getApplicableRecords()) > 0 && g.getView().sequence < target {
 		err = g.applyQueue(ctx)
 	}
 	return true, err

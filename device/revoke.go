@@ -11,8 +11,13 @@ import (
 	"korvel.example/korvel/virtualclient"
 )
 
-// statusPollInterval is how long WatchRevocation waits for a push before it asks the service.
-const statusPollInterval = 500 * time.Millisecond
+const (
+	// statusPollInterval is how long WatchRevocation waits for a push before it asks the service.
+	statusPollInterval = 500 * time.Millisecond
+	// innerRemoveTimeout is how long a report waits for another account operation. It then goes
+	// without the inner Remove, because the lockout must not wait.
+	innerRemoveTimeout = 100 * time.Millisecond
+)
 
 // ListDevices returns the user's linking, active and revoked devices.
 func (d *Device) ListDevices(ctx context.Context) ([]*korvelv1.Device, error) {
@@ -55,17 +60,16 @@ func (d *Device) revokeSelf(ctx context.Context) (*korvelv1.RevocationStatus, er
 // submitRevocation sends request with the inner Remove, so that one round trip yields the new
 // credential and the generations for the refresh. If the Remove loses, maintainInnerGroup repeats it.
 func (a *account) submitRevocation(ctx context.Context, request *korvelv1.RevokeRequest) (err error) {
-	if err := a.operationMutex.lock(ctx); err != nil {
-		return err
+	lockCtx, cancel := context.WithTimeout(ctx, innerRemoveTimeout)
+	defer cancel()
+	if a.operationMutex.lock(lockCtx) == nil {
+		defer a.operationMutex.unlock()
+		request.InnerCommit, err = a.prepareInnerCommit(virtualclient.InnerChange{Remove: []ed25519.PublicKey{request.DeviceKey}})
+		if err := errors.Join(err, a.device.writer.flush(ctx)); err != nil {
+			return err
+		}
 	}
-	defer a.operationMutex.unlock()
 	request.Sync = a.buildSyncRequest()
-	if request.InnerCommit, err = a.prepareInnerCommit(virtualclient.InnerChange{Remove: []ed25519.PublicKey{request.DeviceKey}}); err != nil {
-		return err
-	}
-	if err := a.device.writer.flush(ctx); err != nil {
-		return err
-	}
 	response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: request}})
 	if err != nil {
 		return err
