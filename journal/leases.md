@@ -1,0 +1,24 @@
+# When a revocation is acknowledged
+
+**Problem.** P6 allows the acknowledgement only when no gateway can still serve the device. The goal is
+250 ms, and the lease term is 2 s.
+
+| Option | Time to acknowledge, by calculation | Decision |
+|---|---|---|
+| Wait one term after every revocation | 2 s | Misses the goal. Not built |
+| Wait for each gateway's next two periodic renewals | Up to two renewal periods | Misses the goal. Not built |
+| Ask each holder to renew now; its next request confirms the cursor | Two round trips and one log entry | Built |
+
+**One expiry per gateway is wrong.** The first sketch stored (confirmed cursor, expiry) per gateway. Under a
+one-way partition a gateway's requests arrive and its replies do not, so it extends its expiry forever and never
+confirms. The table therefore stores an expiry per granted cursor. A grant that already carries the revocation
+delays nothing, and the older grant lapses after one term. `TestGatewayThatLosesRepliesDelaysOneTerm` keeps this.
+
+**Truncated grants were dropped.** A grant with only some of the missing revocations must not extend the lease,
+which adds a state to both sides. A gateway that is more than 16,384 revocations behind ends its sessions instead.
+
+**The acknowledgement is a log entry.** Kept in the leader's memory, it would save one entry, but status could go
+back from acknowledged to recorded after a failover.
+
+**Cost.** A new leader waits 2.1 s, a term and 5% for clock rates, before it acknowledges anything. That applies
+to a planned handover too. Passing the lease table to the successor would remove it there; that is not built.
