@@ -24,7 +24,7 @@ Time for each further member, on one core of a shared and loaded AMD EPYC machin
 
 ## What the first version got wrong
 
-- **It encoded and hashed a commit twice for each receiver**, which had seemed too rare to matter. In the
+- **Each receiver allocated a copy of the commit and hashed it twice**, which had seemed too rare to matter. In the
   simulator's set-up, that buffer was 35% of all allocation. Buffers are now pooled, and a member's cache
   key is the membership tag that it has verified anyway. Three alternating runs for the 411 KB commit gave
   920, 1,044 and 1,024 µs before, and 442, 446 and 466 µs after. The pool accounts for the drop in
