@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/profile"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -32,7 +34,9 @@ const (
 type korvelSystem struct {
 	*options
 	load        *generator
-	cluster     *localcluster.Cluster
+	cluster     *localcluster.Cluster // nil with -profile
+	profile     profile.Profile
+	generatorID int64 // keeps the user names of several generators apart
 	connections []*korvelConnection
 	groups      []korvelGroup
 	// responses has a channel for each user.
@@ -44,18 +48,32 @@ type korvelGroup struct {
 	cursor atomic.Uint64
 }
 
-func startKorvel(ctx context.Context, o *options, load *generator) (system, error) {
-	cluster, err := localcluster.Start(ctx, localcluster.Options{
-		NodeCount: nodeCount, Executable: o.executable, Environment: []string{fmt.Sprint("GOMAXPROCS=", o.coresPerNode)},
-		Configure: func(config *node.Config) { config.Cluster.GroupShards = o.shardCount },
+// connectCluster loads the profile of the running cluster, or starts a local one.
+func (s *korvelSystem) connectCluster(ctx context.Context) (err error) {
+	if s.clientProfilePath != "" {
+		if s.profile, err = profile.Load(s.clientProfilePath); err == nil && (!s.profile.IsDevelopment || len(s.profile.Addresses) == 0) {
+			err = fmt.Errorf("profile %s needs addresses and a development issuer", s.clientProfilePath)
+		}
+		return err
+	}
+	s.cluster, err = localcluster.Start(ctx, localcluster.Options{
+		NodeCount: nodeCount, Executable: s.executable, Environment: []string{fmt.Sprint("GOMAXPROCS=", s.coresPerNode)},
+		Configure: func(config *node.Config) { config.Cluster.GroupShards = s.shardCount },
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	s := &korvelSystem{options: o, load: load, cluster: cluster, groups: make([]korvelGroup, o.groupCount)}
-	err = cluster.WaitHealthy(ctx)
+	s.profile = s.cluster.Profile()
+	return s.cluster.WaitHealthy(ctx)
+}
+
+func startKorvel(ctx context.Context, o *options, load *generator) (system, error) {
+	s := &korvelSystem{options: o, load: load, generatorID: rand.Int64(), groups: make([]korvelGroup, o.groupCount)}
+	err := s.connectCluster(ctx)
+	// The random order spreads the connections of several generators over all nodes.
+	nodeOrder := rand.Perm(len(s.profile.Addresses))
 	for index := 0; index < o.connectionCount && err == nil; index++ {
-		err = s.openConnection(ctx, cluster.ClientAddresses()[index%nodeCount])
+		err = s.openConnection(ctx, s.profile.Addresses[nodeOrder[index%len(nodeOrder)]])
 	}
 	if err != nil {
 		return s, err
@@ -144,9 +162,9 @@ func (s *korvelSystem) verifyMessages(ctx context.Context, acknowledged []messag
 }
 
 func (s *korvelSystem) saveProfile(ctx context.Context) {
-	profile, err := s.cluster.Nodes()[0].FetchEndpoint(ctx, fmt.Sprint("/debug/pprof/profile?seconds=", max(1, int(s.duration.Seconds())-1)))
+	cpuProfile, err := s.cluster.Nodes()[0].FetchEndpoint(ctx, fmt.Sprint("/debug/pprof/profile?seconds=", max(1, int(s.duration.Seconds())-1)))
 	if err == nil {
-		err = os.WriteFile(s.profilePath, profile, 0o644)
+		err = os.WriteFile(s.profilePath, cpuProfile, 0o644)
 	}
 	if err != nil {
 		log.Print("CPU profile: ", err)
@@ -154,6 +172,9 @@ func (s *korvelSystem) saveProfile(ctx context.Context) {
 }
 
 func (s *korvelSystem) listProcessIDs() (processIDs []int) {
+	if s.cluster == nil {
+		return nil
+	}
 	for _, node := range s.cluster.Nodes() {
 		processIDs = append(processIDs, node.GetProcessID())
 	}
@@ -163,6 +184,9 @@ func (s *korvelSystem) listProcessIDs() (processIDs []int) {
 func (s *korvelSystem) Close() error {
 	for _, c := range s.connections {
 		c.client.Close()
+	}
+	if s.cluster == nil {
+		return nil
 	}
 	return s.cluster.Close()
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -31,7 +32,11 @@ type korvelConnection struct {
 }
 
 func (s *korvelSystem) openConnection(ctx context.Context, address string) error {
-	client, err := grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(s.cluster.ClientTLSConfig())),
+	tlsConfig, err := s.profile.LoadTLSConfig()
+	if err != nil {
+		return err
+	}
+	client, err := grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(korvelv1.Codec{}), grpc.MaxCallRecvMsgSize(korvelv1.MaxFrameBytes)))
 	if err != nil {
@@ -93,7 +98,7 @@ func (c *korvelConnection) callService(ctx context.Context, user int, request *k
 
 // enrolUser opens the session of a new account and returns the options of its leaves.
 func (c *korvelConnection) enrolUser(ctx context.Context, user int) (leaf mls.LeafOptions, err error) {
-	suite, name := ciphersuite.Default(), fmt.Sprintf("user%d@example.com", user)
+	suite, name := ciphersuite.Default(), fmt.Sprintf("user%d@%x.example.com", user, c.system.generatorID)
 	deviceKey, signingKey := ed25519.NewKeyFromSeed(suite.RandomSecret()), suite.GenerateSigningKey()
 	publicKey, signIn := deviceKey.Public().(ed25519.PublicKey), &korvelv1.SignIn{Salt: suite.RandomSecret()[:16]}
 	inner, err := virtualclient.CreateInnerGroup(suite.RandomSecret()[:korvelv1.GroupIDBytes], deviceKey)
@@ -101,7 +106,7 @@ func (c *korvelConnection) enrolUser(ctx context.Context, user int) (leaf mls.Le
 		return leaf, err
 	}
 	tree, treeErr := inner.Inner.Group().Tree().Marshal()
-	signIn.IdToken, err = c.system.cluster.SignIn(name)(ctx, korvelv1.ComputeSignInNonce(korvelv1.SignIn_ENROL, publicKey, 0, signIn.Salt))
+	signIn.IdToken, err = signin.FetchDevelopmentToken(ctx, c.system.profile.IssuerURL, name, korvelv1.ComputeSignInNonce(korvelv1.SignIn_ENROL, publicKey, 0, signIn.Salt))
 	if err = errors.Join(err, treeErr); err != nil {
 		return leaf, err
 	}

@@ -1,6 +1,7 @@
 // Command throughput measures durable message appends on three local server processes, of Korvel
 // or of NATS JetStream, with the same load generator. It prints one JSON line for each phase and
 // then checks the acknowledged messages against the stored ones. It runs on Linux only.
+// With -profile it uses a running Korvel cluster instead.
 package main
 
 import (
@@ -20,7 +21,11 @@ import (
 	"korvel.example/korvel/internal/localcluster"
 )
 
-const nodeCount = 3
+const (
+	nodeCount = 3
+	// phaseGap is the time that -start-time leaves for the last acknowledgements of a phase.
+	phaseGap = 2 * time.Second
+)
 
 type options struct {
 	system, rates, executable, profilePath               string
@@ -28,6 +33,8 @@ type options struct {
 	messageBytes, coresPerNode, firstCore                int
 	zipfExponent                                         float64
 	warmup, duration                                     time.Duration
+	clientProfilePath                                    string
+	startTime                                            time.Time
 }
 
 // system is a cluster under test with its client connections.
@@ -57,6 +64,8 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", 20*time.Second, "measured time of each phase")
 	flag.StringVar(&o.executable, "korvel", "", "korvel binary to measure instead of this checkout")
 	flag.StringVar(&o.profilePath, "cpuprofile", "", "file for a CPU profile of the first Korvel node in the last phase")
+	flag.StringVar(&o.clientProfilePath, "profile", "", "client profile of a running Korvel cluster with a development issuer; the server figures are then zero")
+	flag.Func("start-time", "start of the first phase, in RFC 3339 or Unix seconds; generators with equal flags then run their phases together", o.parseStartTime)
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runBenchmark(ctx, &o)
@@ -65,10 +74,39 @@ func main() {
 	}
 }
 
+func (o *options) parseStartTime(text string) error {
+	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+		o.startTime = time.Unix(seconds, 0)
+		return nil
+	}
+	return o.startTime.UnmarshalText([]byte(text))
+}
+
+// waitForPhase fails if the phase is already due, because the rates of generators that do not
+// overlap cannot be summed.
+func (o *options) waitForPhase(ctx context.Context, phaseIndex int) error {
+	if o.startTime.IsZero() {
+		return nil
+	}
+	delay := time.Until(o.startTime) + time.Duration(phaseIndex)*(o.warmup+o.duration+phaseGap)
+	if delay < 0 {
+		return fmt.Errorf("phase %d is %v behind the schedule of -start-time", phaseIndex, -delay)
+	}
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
 func runBenchmark(ctx context.Context, o *options) (err error) {
 	start := map[string]func(context.Context, *options, *generator) (system, error){"korvel": startKorvel, "nats": startNATS}[o.system]
 	if start == nil || o.messageBytes < 128 || min(o.groupCount, o.connectionCount, o.maxInFlight, o.coresPerNode) < 1 {
 		return errors.New("-system must be korvel or nats, -bytes at least 128, and each count positive")
+	}
+	if o.clientProfilePath != "" && (o.system != "korvel" || o.executable != "" || o.profilePath != "" || o.shardCount != 0) {
+		return errors.New("-profile excludes -system nats, -korvel, -cpuprofile and -shards")
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -84,10 +122,13 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 		return err
 	}
 	load.startSenders(ctx, target)
-	for field := range strings.SplitSeq(o.rates, ",") {
+	for phaseIndex, field := range strings.Split(o.rates, ",") {
 		rate, err := strconv.ParseFloat(field, 64)
 		if err != nil {
 			return fmt.Errorf("-rates: %w", err)
+		}
+		if err := o.waitForPhase(ctx, phaseIndex); err != nil {
+			return err
 		}
 		report, err := measurePhase(ctx, load, target, rate)
 		if err != nil {
