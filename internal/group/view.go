@@ -125,6 +125,14 @@ func (v *View) GetPosition(id ID) (epoch, head uint64) {
 	return 0, 0
 }
 
+// CountMembers returns the number of users who have a leaf in a group.
+func (v *View) CountMembers(id ID) int {
+	if group := v.readGroup(id); group != nil {
+		return int(group.MemberCount)
+	}
+	return 0
+}
+
 // GetMember returns nil if user has never been in the group.
 func (v *View) GetMember(id ID, user string) *grouppb.Member {
 	return getRow[grouppb.Member](v, memberTable.buildNameKey(id, user))

@@ -1,7 +1,9 @@
 package groupservice
 
 import (
+	"cmp"
 	"errors"
+	"maps"
 	"time"
 
 	"korvel.example/korvel/internal/group"
@@ -12,8 +14,8 @@ import (
 // blockedRetryMilliseconds is the retry delay of a commit that yields to a reservation.
 const blockedRetryMilliseconds = 100
 
-// handshakeCall is a commit or an Update proposal. It holds the group's lock except while it waits
-// for an account or for its turn.
+// handshakeCall is a commit or an Update proposal. Its methods are called with the group's lock held,
+// except those that run inside runUnlocked.
 type handshakeCall struct {
 	*call
 	coordinator   *coordinator
@@ -22,17 +24,21 @@ type handshakeCall struct {
 
 	// The state that readGroup read last.
 	epoch           uint64
+	memberCount     int
 	member          *grouppb.Member
 	removals        []*grouppb.Removal
 	appliedSequence uint64
 
+	// The result of validating a commit or a proposal.
 	admission *group.Admission
+	proposal  *group.HeldProposal
 }
 
 // readGroup returns group.ErrConflict if the handshake can no longer be applied.
 func (c *handshakeCall) readGroup() error {
 	err := c.readState(func(view *group.View) error {
 		c.epoch, _ = view.GetPosition(c.id)
+		c.memberCount = view.CountMembers(c.id)
 		if c.member = view.GetMember(c.id, c.caller.User); c.epoch == c.handshake.Epoch {
 			c.removals = view.ListRemovals(c.id)
 		} else if c.handshake.IsCommit() {
@@ -65,7 +71,10 @@ func (c *call) submitCommit(request *korvelv1.CommitRequest) (*korvelv1.CommitRe
 	err = h.tryCommit()
 	isEpochOpen, mayHaveIntents := h.member != nil && h.epoch == handshake.Epoch, h.admission != nil
 	if isRefusal(err) && (isEpochOpen || mayHaveIntents) {
-		h.appliedSequence, err = c.refuseAttempt(handshake.Epoch, handshake.AttemptHash, h.admission, err)
+		err = coordinator.runUnlocked(func() (refusal error) {
+			h.appliedSequence, refusal = c.refuseAttempt(handshake.Epoch, handshake.AttemptHash, h.admission, err)
+			return refusal
+		})
 	}
 	if h.appliedSequence != 0 {
 		return &korvelv1.CommitResponse{Sequence: h.appliedSequence}, nil
@@ -79,12 +88,25 @@ func isRefusal(err error) bool {
 }
 
 func (c *handshakeCall) tryCommit() error {
-	for _, step := range [...]func() error{c.checkTurn, c.admitCommit, c.consultAccounts, c.appendCommit} {
-		if err := step(); err != nil {
-			return err
-		}
+	if err := c.checkTurn(); err != nil {
+		return err
 	}
-	return nil
+	var devices map[string][]*korvelv1.Device
+	held := maps.Clone(c.coordinator.schedule.Held)
+	err := c.coordinator.runUnlocked(func() (err error) {
+		if err = c.admitCommit(held); err == nil {
+			devices, err = c.consultAccounts()
+		}
+		return err
+	})
+	// A commit that has lost its epoch meanwhile, or that a copy has applied, is answered as such.
+	if err := cmp.Or(c.checkTurn(), err); err != nil {
+		return err
+	}
+	for _, removal := range c.removals {
+		group.DropRevokedLeavers(removal, devices[removal.User])
+	}
+	return c.appendCommit()
 }
 
 func (c *handshakeCall) checkTurn() error {
@@ -95,22 +117,32 @@ func (c *handshakeCall) checkTurn() error {
 	return err
 }
 
-func (c *handshakeCall) admitCommit() error {
+func (c *handshakeCall) admitCommit(held map[string]*group.HeldProposal) error {
+	return c.validateInEpoch(func(epoch *group.Epoch) error {
+		admission, err := c.admitter.AdmitCommit(epoch, c.handshake, c.removals, held)
+		if err == nil {
+			c.admission = admission
+		}
+		return err
+	})
+}
+
+// validateInEpoch runs validate on a worker, unless the epoch ends while it is queued.
+func (c *handshakeCall) validateInEpoch(validate func(*group.Epoch) error) error {
 	workers := c.ordinaryWorkers
 	if _, isRefresh := c.findRefresher(); isRefresh {
 		workers = c.refreshWorkers
 	}
-	workers.acquire()
-	defer workers.release()
-	epoch, err := c.loadEpoch(c.epoch)
-	if err != nil {
-		return err
-	}
-	admission, err := c.admitter.AdmitCommit(epoch, c.handshake, c.removals, c.coordinator.schedule.Held)
-	if err == nil {
-		c.admission = admission
-	}
-	return err
+	return workers.runTask(func() error {
+		if cached := c.epochs.getNewestEpoch(c.id); cached != nil && cached.Public.Epoch() > c.epoch {
+			return group.ErrConflict
+		}
+		epoch, err := c.loadEpoch(c.epoch)
+		if err != nil {
+			return err
+		}
+		return validate(epoch)
+	})
 }
 
 func (c *handshakeCall) findRefresher() (group.Refresher, bool) {
@@ -120,9 +152,9 @@ func (c *handshakeCall) findRefresher() (group.Refresher, bool) {
 	return c.admitter.FindRefresher(c.handshake, c.member.RevocationCount)
 }
 
-// consultAccounts records the commit's joins (I5) and cancels the leaves of revoked devices. It
-// releases the lock meanwhile, so that an unavailable account shard delays no other commit.
-func (c *handshakeCall) consultAccounts() error {
+// consultAccounts records the commit's joins (I5) and returns the devices of the leaving users
+// whom the commit affects.
+func (c *handshakeCall) consultAccounts() (map[string][]*korvelv1.Device, error) {
 	var leavers []string
 	for _, removal := range c.removals {
 		isAffected := removal.User == c.caller.User || c.admission.FindChange(removal.User) != nil
@@ -130,23 +162,11 @@ func (c *handshakeCall) consultAccounts() error {
 			leavers = append(leavers, removal.User)
 		}
 	}
-	if len(c.admission.Joins) == 0 && len(leavers) == 0 {
-		return nil
-	}
-	c.coordinator.Unlock()
 	devices, err := c.listDevices(leavers)
-	if err == nil {
-		err = c.prepareJoins(c.admission.Joins)
+	if err != nil {
+		return nil, err
 	}
-	c.coordinator.Lock()
-	// A commit that has lost its epoch, or that a concurrent copy has applied, is answered as such.
-	if turnErr := c.checkTurn(); turnErr != nil {
-		err = turnErr
-	}
-	for _, removal := range c.removals {
-		group.DropRevokedLeavers(removal, devices[removal.User])
-	}
-	return err
+	return devices, c.prepareJoins(c.admission.Joins)
 }
 
 func (c *handshakeCall) appendCommit() error {
@@ -191,27 +211,47 @@ func (c *call) submitUpdate(request *korvelv1.ProposeUpdateRequest) (*korvelv1.C
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
 	h := &handshakeCall{call: c, coordinator: coordinator, handshake: handshake, afterSequence: request.AfterSequence}
-	return h.answerConflict(h.readGroup())
+	if err = h.readGroup(); err == nil {
+		err = coordinator.runUnlocked(func() error {
+			return h.validateInEpoch(func(epoch *group.Epoch) (err error) {
+				h.proposal, err = group.AdmitUpdate(epoch, handshake)
+				return err
+			})
+		})
+	}
+	return h.answerConflict(err)
 }
 
 // answerConflict tells the sender how to make its next attempt. A refresh first waits for its turn.
 // An error other than group.ErrConflict is returned as it is.
 func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, error) {
-	if err != nil && !errors.Is(err, group.ErrConflict) {
+	isConflict := func(err error) bool { return err == nil || errors.Is(err, group.ErrConflict) }
+	if isConflict(err) && c.epoch != c.coordinator.epoch {
+		err = c.readGroup() // A sibling may have refreshed the leaf while the lock was released.
+	}
+	if !isConflict(err) {
 		return nil, err
 	}
 	var turn group.Turn
 	if refresher, isRefresh := c.findRefresher(); isRefresh {
-		if turn, err = c.queueRefresh(refresher); err != nil {
-			return nil, err
+		arrival := group.Arrival{Refresher: refresher, IsExternal: c.handshake.IsExternal()}
+		if c.handshake.Epoch == c.epoch {
+			arrival.Proposal, arrival.IsCurrentCommit = c.proposal, c.handshake.IsCommit()
 		}
+		turn = c.coordinator.awaitTurn(c.ctx, arrival, c.memberCount)
 	}
 	var conflict *korvelv1.Conflict
-	if err := c.readSnapshot(func(view *group.View) (err error) {
-		conflict, err = view.BuildConflict(c.id, c.caller.User, c.afterSequence)
-		return err
+	turnEpoch := c.coordinator.epoch
+	if err := c.coordinator.runUnlocked(func() error {
+		return c.readSnapshot(func(view *group.View) (err error) {
+			conflict, err = view.BuildConflict(c.id, c.caller.User, c.afterSequence)
+			return err
+		})
 	}); err != nil {
 		return nil, err
+	}
+	if conflict.Epoch != turnEpoch {
+		turn = group.Turn{SubmitProposal: turn.SubmitProposal}
 	}
 	conflict.ReservedMs, conflict.Proposals, conflict.SubmitProposal = roundUpMilliseconds(turn.ReservedFor), turn.Proposals, turn.SubmitProposal
 	if !turn.SubmitProposal && turn.ReservedFor == 0 && c.coordinator.schedule.Blocks(c.caller.User, time.Now()) {
@@ -220,29 +260,16 @@ func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, err
 	return &korvelv1.CommitResponse{Conflict: conflict}, nil
 }
 
-func (c *handshakeCall) queueRefresh(refresher group.Refresher) (group.Turn, error) {
-	isCurrent := c.handshake.Epoch == c.epoch
-	arrival := group.Arrival{Refresher: refresher, IsCurrentCommit: isCurrent && c.handshake.IsCommit(), IsExternal: c.handshake.IsExternal()}
-	c.refreshWorkers.acquire()
-	epoch, err := c.loadEpoch(c.epoch)
-	if err == nil && isCurrent && !c.handshake.IsCommit() {
-		arrival.Proposal, err = group.AdmitUpdate(epoch, c.handshake)
-	}
-	c.refreshWorkers.release()
-	if err != nil {
-		return group.Turn{}, err
-	}
-	return c.coordinator.awaitTurn(c.ctx, arrival, epoch.Public.Tree().MemberCount()), nil
-}
-
 func roundUpMilliseconds(duration time.Duration) uint32 {
 	return uint32((duration + time.Millisecond - 1) / time.Millisecond)
 }
 
 func (c *call) createGroup(request *korvelv1.CreateGroupRequest) (*korvelv1.CommitResponse, error) {
-	c.ordinaryWorkers.acquire()
-	admission, err := c.admitter.AdmitCreation(c.id, c.caller.User, request)
-	c.ordinaryWorkers.release()
+	var admission *group.Admission
+	err := c.ordinaryWorkers.runTask(func() (err error) {
+		admission, err = c.admitter.AdmitCreation(c.id, c.caller.User, request)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

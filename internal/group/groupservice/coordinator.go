@@ -3,7 +3,6 @@ package groupservice
 import (
 	"context"
 	"maps"
-	"runtime"
 	"sync"
 	"time"
 
@@ -16,17 +15,8 @@ const (
 	cleanupInterval = 30 * time.Second
 )
 
-// workerLimit bounds the goroutines that do one class of CPU-bound work. Without it, a burst of
-// commits fills the run queue and delays the goroutines that replicate messages.
-type workerLimit chan struct{}
-
-func newWorkerLimit() workerLimit { return make(workerLimit, max(1, runtime.GOMAXPROCS(0)-1)) }
-
-func (l workerLimit) acquire() { l <- struct{}{} }
-
-func (l workerLimit) release() { <-l }
-
-// coordinator serializes the handshakes of one group on its leader.
+// coordinator orders the writes of one group on its leader. Its lock is held for short reads and
+// for the one proposal that changes the group, and for no other wait.
 type coordinator struct {
 	sync.Mutex
 	schedule group.Schedule
@@ -43,6 +33,12 @@ type coordinator struct {
 func (c *coordinator) Unlock() {
 	c.wakeWaiters()
 	c.Mutex.Unlock()
+}
+
+func (c *coordinator) runUnlocked(task func() error) error {
+	c.Unlock()
+	defer c.Lock()
+	return task()
 }
 
 func (c *coordinator) wakeWaiters() {
@@ -75,7 +71,7 @@ func (c *coordinator) awaitTurn(ctx context.Context, arrival group.Arrival, memb
 		}
 		c.waitForChange(ctx, min(turn.PollAt.Sub(now), maxWaitTime-now.Sub(start)))
 	}
-	return group.Turn{SubmitProposal: !arrival.IsExternal}
+	return group.Turn{SubmitProposal: true}
 }
 
 func (c *coordinator) waitForChange(ctx context.Context, timeout time.Duration) {

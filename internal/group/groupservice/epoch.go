@@ -13,13 +13,11 @@ type epochCache struct {
 	entries *group.Cache[*group.Epoch]
 }
 
-func (c *epochCache) findEpoch(id group.ID, number uint64) *group.Epoch {
+func (c *epochCache) getNewestEpoch(id group.ID) *group.Epoch {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if epoch, found := c.entries.Get(id); found && epoch.Public.Epoch() == number {
-		return epoch
-	}
-	return nil
+	epoch, _ := c.entries.Get(id)
+	return epoch
 }
 
 func (c *epochCache) storeEpoch(id group.ID, epoch *group.Epoch) {
@@ -32,7 +30,7 @@ func (c *epochCache) storeEpoch(id group.ID, epoch *group.Epoch) {
 
 // loadEpoch returns an applied epoch of the group. Its Row.GroupInfo may have been replaced since.
 func (c *call) loadEpoch(number uint64) (*group.Epoch, error) {
-	if epoch := c.epochs.findEpoch(c.id, number); epoch != nil {
+	if epoch := c.epochs.getNewestEpoch(c.id); epoch != nil && epoch.Public.Epoch() == number {
 		return epoch, nil
 	}
 	var stored *group.StoredEpoch

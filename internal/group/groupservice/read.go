@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/group"
+	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -22,16 +23,32 @@ func (c *call) serveRead(request *korvelv1.Request) (*korvelv1.Response, error) 
 		response, err := c.fetchRecords(body.Fetch)
 		return &korvelv1.Response{Body: &korvelv1.Response_Fetch{Fetch: response}}, err
 	case *korvelv1.Request_GetJoin:
-		response, err := c.getJoin(body.GetJoin)
-		return &korvelv1.Response{Body: &korvelv1.Response_Join{Join: response}}, err
+		reply := &korvelv1.Response_Join{}
+		return &korvelv1.Response{Body: reply}, c.runRead(func() (err error) { reply.Join, err = c.getJoin(body.GetJoin); return err })
 	case *korvelv1.Request_GetTree:
-		response, err := c.getTree(body.GetTree)
-		return &korvelv1.Response{Body: &korvelv1.Response_Tree{Tree: response}}, err
+		reply := &korvelv1.Response_Tree{}
+		return &korvelv1.Response{Body: reply}, c.runRead(func() (err error) { reply.Tree, err = c.getTree(body.GetTree); return err })
 	case *korvelv1.Request_GetGroupInfo:
 		response, err := c.getGroupInfo(body.GetGroupInfo)
 		return &korvelv1.Response{Body: &korvelv1.Response_GroupInfo{GroupInfo: response}}, err
 	}
 	return nil, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "%T is not a group request", request.Body)
+}
+
+// runRead runs a read that encodes a tree. If the caller's leaf is stale, it is part of a refresh.
+func (c *call) runRead(read func() error) error {
+	workers := c.ordinaryWorkers
+	if c.caller.RevocationCount > 0 {
+		if err := c.readState(func(view *group.View) error {
+			if member, err := view.GetEntitledMember(c.id, c.caller.User); err == nil && member.RevocationCount < c.caller.RevocationCount {
+				workers = c.refreshWorkers
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return workers.runTask(read)
 }
 
 func (c *call) fetchRecords(request *korvelv1.FetchRequest) (response *korvelv1.FetchResponse, err error) {
@@ -43,8 +60,6 @@ func (c *call) fetchRecords(request *korvelv1.FetchRequest) (response *korvelv1.
 }
 
 func (c *call) getJoin(request *korvelv1.GetJoinRequest) (*korvelv1.GetJoinResponse, error) {
-	c.ordinaryWorkers.acquire()
-	defer c.ordinaryWorkers.release()
 	var response *korvelv1.GetJoinResponse
 	err := c.readSnapshot(func(view *group.View) (err error) {
 		response, err = view.GetJoin(c.id, c.caller.User)
@@ -57,8 +72,6 @@ func (c *call) getJoin(request *korvelv1.GetJoinRequest) (*korvelv1.GetJoinRespo
 }
 
 func (c *call) getTree(request *korvelv1.GetTreeRequest) (*korvelv1.GetTreeResponse, error) {
-	c.ordinaryWorkers.acquire()
-	defer c.ordinaryWorkers.release()
 	response := &korvelv1.GetTreeResponse{}
 	err := c.readState(func(view *group.View) error {
 		if err := view.CheckEpochAccess(c.id, c.caller.User, request.Epoch); err != nil {
@@ -83,31 +96,29 @@ func (c *call) marshalTree(number uint64) ([]byte, error) {
 }
 
 func (c *call) getGroupInfo(request *korvelv1.GetGroupInfoRequest) (*korvelv1.GetGroupInfoResponse, error) {
-	response, workers := &korvelv1.GetGroupInfoResponse{Pruned: request.Pruned}, c.ordinaryWorkers
+	response := &korvelv1.GetGroupInfoResponse{Pruned: request.Pruned}
 	if request.Reserve {
 		turn, err := c.reserveForResync()
 		if err != nil {
 			return nil, err
 		}
-		if response.ReservedMs = roundUpMilliseconds(turn.ReservedFor); response.ReservedMs > 0 {
-			workers = c.refreshWorkers
+		response.ReservedMs = roundUpMilliseconds(turn.ReservedFor)
+	}
+	return response, c.runRead(func() error {
+		number, err := c.readCurrentGroupInfo(response)
+		if err != nil {
+			return err
 		}
-	}
-	workers.acquire()
-	defer workers.release()
-	number, err := c.readCurrentGroupInfo(response)
-	if err != nil {
-		return nil, err
-	}
-	if !request.Pruned {
-		response.Tree, err = c.marshalTree(number)
-		return response, err
-	}
-	epoch, err := c.loadEpoch(number)
-	if err == nil {
-		response.Tree, err = epoch.MarshalPrunedTree(c.caller.User, response.GroupInfo)
-	}
-	return response, err
+		if !request.Pruned {
+			response.Tree, err = c.marshalTree(number)
+			return err
+		}
+		epoch, err := c.loadEpoch(number)
+		if err == nil {
+			response.Tree, err = epoch.MarshalPrunedTree(c.caller.User, response.GroupInfo)
+		}
+		return err
+	})
 }
 
 func (c *call) readCurrentGroupInfo(response *korvelv1.GetGroupInfoResponse) (epoch uint64, err error) {
@@ -126,13 +137,20 @@ func (c *call) readCurrentGroupInfo(response *korvelv1.GetGroupInfoResponse) (ep
 func (c *call) reserveForResync() (group.Turn, error) {
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
-	member, epoch, err := c.loadMembership(c.caller.User)
+	var member *grouppb.Member
+	var memberCount int
+	err := c.readState(func(view *group.View) (err error) {
+		epoch, _ := view.GetPosition(c.id)
+		coordinator.observeEpoch(epoch)
+		memberCount = view.CountMembers(c.id)
+		member, err = view.GetEntitledMember(c.id, c.caller.User)
+		return err
+	})
 	if err != nil || member.RevocationCount >= c.caller.RevocationCount {
 		return group.Turn{}, err
 	}
-	coordinator.observeEpoch(epoch.Public.Epoch())
 	refresher := group.Refresher{User: c.caller.User, RevocationCount: c.caller.RevocationCount}
-	return coordinator.awaitTurn(c.ctx, group.Arrival{Refresher: refresher, IsExternal: true}, epoch.Public.Tree().MemberCount()), nil
+	return coordinator.awaitTurn(c.ctx, group.Arrival{Refresher: refresher, IsExternal: true}, memberCount), nil
 }
 
 func (s *service) getHeads(ctx context.Context, request *servicepb.HeadsRequest) (*servicepb.HeadsResponse, error) {

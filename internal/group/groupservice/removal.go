@@ -16,6 +16,9 @@ import (
 const maxConcurrentEvictions = 64
 
 func (c *call) leaveGroup() error {
+	if err := c.replica.ReadBarrier(c.ctx); err != nil { // A repeated request writes nothing.
+		return err
+	}
 	_, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
 	member, removal, err := c.readRemoval(c.caller.User)
@@ -35,6 +38,9 @@ func (c *call) leaveGroup() error {
 }
 
 func (s *service) evictUser(ctx context.Context, request *servicepb.EvictRequest) (*servicepb.Empty, error) {
+	if err := s.replica.ReadBarrier(ctx); err != nil { // A repeated request writes nothing.
+		return nil, err
+	}
 	var evictions errgroup.Group
 	evictions.SetLimit(maxConcurrentEvictions)
 	for _, groupID := range request.GroupIds {
@@ -67,12 +73,8 @@ func (c *call) evictLeaf(request *servicepb.EvictRequest) error {
 	return c.proposeRemoval(removal)
 }
 
-// readRemoval is linearizable, since its callers may answer without a write. It returns a new
-// removal if none is pending.
+// readRemoval returns a new removal if none is pending.
 func (c *call) readRemoval(user string) (member *grouppb.Member, removal *grouppb.Removal, err error) {
-	if err := c.replica.ReadBarrier(c.ctx); err != nil {
-		return nil, nil, err
-	}
 	err = c.readState(func(view *group.View) error {
 		if member, removal = view.GetMember(c.id, user), view.GetRemoval(c.id, user); removal == nil {
 			removal = &grouppb.Removal{User: user}
@@ -84,12 +86,10 @@ func (c *call) readRemoval(user string) (member *grouppb.Member, removal *groupp
 
 func (c *call) proposeRemoval(removal *grouppb.Removal) error {
 	var command *grouppb.RequestRemoval
-	c.ordinaryWorkers.acquire()
 	_, epoch, err := c.loadMembership(removal.User)
 	if err == nil {
 		command, err = c.admitter.BuildRemoval(epoch, removal)
 	}
-	c.ordinaryWorkers.release()
 	if err == nil {
 		_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: &grouppb.Command_RequestRemoval{RequestRemoval: command}})
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -122,5 +123,31 @@ func TestUnusedReservationsLengthenAndExhaustTheQuota(t *testing.T) {
 			}
 		}
 		f.commitProposals(other)
+	})
+}
+
+func TestOverloadIsShedAndDoesNotDelayARefresh(t *testing.T) {
+	runWithGroup(t, 3, func(f *fixture) {
+		ordinary, committer, resyncer := f.members[0], f.members[1], f.members[2]
+		slots := f.cluster.Service(groupShard).(*service).ordinaryWorkers.slots
+		for range cap(slots) {
+			slots <- struct{}{}
+		}
+		request := ordinary.BuildCommit(nil)
+		f.requireError(ordinary, request, korvelv1.Error_OVERLOADED)
+		var retries sync.WaitGroup
+		defer retries.Wait()
+		for range 10 {
+			retries.Go(func() { f.submitRequest(ordinary, request) })
+		}
+		synctest.Wait()
+		start := time.Now()
+		committer.IssueCredential(1)
+		f.commitProposals(committer)
+		resyncer.IssueCredential(1)
+		f.requireSuccess(resyncer, resyncer.BuildExternalCommit(f.getGroupInfo(resyncer), resyncer.BuildRemove()))
+		if elapsed := time.Since(start); elapsed > 0 {
+			f.Fatalf("the refreshes waited for %v of virtual time", elapsed)
+		}
 	})
 }

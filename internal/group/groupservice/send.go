@@ -38,12 +38,12 @@ func (s *service) proposeMessage(ctx context.Context, command []byte, reply repl
 // searchAndProposeMessage performs a long duplicate search outside the apply loop.
 func (s *service) searchAndProposeMessage(ctx context.Context, command []byte, reply replyFunc) {
 	var copySequence uint64
-	s.scanWorkers.acquire()
-	err := s.readSnapshot(func(view *group.View) (err error) {
-		copySequence, command, err = view.AdvanceMessageCursor(command)
-		return err
+	err := s.scanWorkers.runTask(func() error {
+		return s.readSnapshot(func(view *group.View) (err error) {
+			copySequence, command, err = view.AdvanceMessageCursor(command)
+			return err
+		})
 	})
-	s.scanWorkers.release()
 	if err != nil || copySequence != 0 {
 		reply(s.confirmRefusal(ctx, newSendResponse(copySequence), err))
 		return

@@ -64,8 +64,9 @@ func NewFactory(config Config) shard.ServiceFactory {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	shared := &node{
 		config: config, admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
-		epochs:         &epochCache{entries: group.NewCache[*group.Epoch](config.CacheBytes / 2)},
-		refreshWorkers: newWorkerLimit(), ordinaryWorkers: newWorkerLimit(), scanWorkers: newWorkerLimit(),
+		epochs:          &epochCache{entries: group.NewCache[*group.Epoch](config.CacheBytes / 2)},
+		refreshWorkers:  newWorkerLimit(refreshQueueTimeout),
+		ordinaryWorkers: newWorkerLimit(ordinaryQueueTimeout), scanWorkers: newWorkerLimit(ordinaryQueueTimeout),
 	}
 	return func(replica shard.Replica, router shard.Router) shard.Service {
 		layout := router.Layout()
