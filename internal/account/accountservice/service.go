@@ -78,6 +78,7 @@ type service struct {
 	claims   *claimLimiter
 	replica  shard.Replica
 	router   shard.Router
+	rows     rowCache
 	// uploadSlots bounds the node's concurrent KeyPackage verifications, which would delay Raft.
 	uploadSlots chan struct{}
 
@@ -107,10 +108,11 @@ func (s *service) getLeader(ctx context.Context) *leader {
 }
 
 func (s *service) Apply(store shard.Store, command []byte) any {
-	return account.ApplyEncoded(store, command)
+	s.rows.Store = store
+	return account.ApplyEncoded(&s.rows, command)
 }
 
-func (s *service) ResetCaches() {}
+func (s *service) ResetCaches() { s.rows.dropRows() }
 
 func (s *service) ObserveApplied(results []any) {
 	leader := s.getLeader(s.replica.LeaderContext())
