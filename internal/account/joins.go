@@ -23,23 +23,36 @@ func buildIntentKey(user string, attempt *servicepb.JoinAttempt) []byte {
 	return append(key, attempt.GetCommitHash()...)
 }
 
+// joinPlan carries the rows that checkJoin has read to recordIntent.
+type joinPlan struct {
+	isRetry bool
+	// singleUse is the row of the join's KeyPackage, unless it has none or a last-resort one.
+	singleUse *accountpb.KeyPackageRow
+}
+
 // prepareJoins enforces I5: it records an intent for every join, or for none.
 func (t *transaction) prepareJoins(joins []*servicepb.PrepareJoin) error {
-	for _, join := range joins {
-		if err := t.editAccount(join.Attempt.GetUser()).checkJoin(join); err != nil {
+	plans := make([]joinPlan, len(joins))
+	for index, join := range joins {
+		if err := t.editAccount(join.Attempt.GetUser()).checkJoin(join, &plans[index]); err != nil {
 			err.User = join.Attempt.GetUser()
 			t.result.BlockingAttempts = t.listBlockingAttempts(joins)
 			return err
 		}
 	}
-	for _, join := range joins {
-		t.editAccount(join.Attempt.User).recordIntent(join)
+	if len(t.editors) != len(joins) {
+		return newInvalidError("%d joins name only %d users", len(joins), len(t.editors))
+	}
+	for index, join := range joins {
+		if !plans[index].isRetry {
+			t.editAccount(join.Attempt.User).recordIntent(join, plans[index].singleUse)
+		}
 	}
 	return nil
 }
 
 // checkJoin checks staleness before it recognises a retry, so a revocation refuses retries too.
-func (e *editor) checkJoin(join *servicepb.PrepareJoin) *korvelv1.Error {
+func (e *editor) checkJoin(join *servicepb.PrepareJoin, plan *joinPlan) *korvelv1.Error {
 	code := korvelv1.Error_STALE_CREDENTIAL
 	if len(join.KeyPackageRef) > 0 {
 		code = korvelv1.Error_KEY_PACKAGE_REJECTED
@@ -49,37 +62,64 @@ func (e *editor) checkJoin(join *servicepb.PrepareJoin) *korvelv1.Error {
 		return korvelv1.Errorf(code, "user %q has no active account", e.user)
 	case join.RevocationCount != e.RevocationCount:
 		return korvelv1.Errorf(code, "the leaf of user %q is stale: its revocation count is %d, expected %d", e.user, join.RevocationCount, e.RevocationCount)
-	case e.getIntent(join.Attempt) != nil:
-		return nil
-	case CountAll(e.Leaves)+CountAll(e.Intents) >= MaxGroups && !isMember(e.getMembership(join.Attempt.GroupId).GetMembership()):
-		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "user %q has reached the limit of %d groups", e.user, MaxGroups)
-	case len(join.KeyPackageRef) == 0:
-		return nil
 	}
-	var cause string
+	if cause := e.checkKeyPackage(join, plan); cause != "" {
+		return korvelv1.Errorf(code, "KeyPackage %x of user %q is %s", join.KeyPackageRef, e.user, cause)
+	}
+	if plan.singleUse != nil {
+		plan.isRetry = slices.ContainsFunc(plan.singleUse.Attempts, matchAttempt(join.Attempt))
+	} else {
+		plan.isRetry = e.getIntent(join.Attempt) != nil
+	}
+	if !plan.isRetry && CountAll(e.Leaves)+CountAll(e.Intents) >= MaxGroups && !isMember(e.getMembership(join.Attempt.GroupId).GetMembership()) {
+		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "user %q has reached the limit of %d groups", e.user, MaxGroups)
+	}
+	return nil
+}
+
+// checkKeyPackage returns why the join cannot use its package, or an empty string.
+func (e *editor) checkKeyPackage(join *servicepb.PrepareJoin, plan *joinPlan) (cause string) {
+	if !e.needsKeyPackageRow(join) {
+		return ""
+	}
 	switch row := e.getKeyPackage(join.KeyPackageRef); {
 	case row == nil:
-		cause = "unknown or expired"
+		return "unknown or expired"
 	case row.LastResort:
-		return nil
 	case len(row.KeyPackage) == 0:
-		cause = "already used"
+		return "already used"
 	case len(row.ClaimDigest) == 0:
-		cause = "not claimed"
+		return "not claimed"
 	case isBlocked(row, join.Attempt):
-		cause = "in use by another commit"
+		return "in use by another commit"
 	default:
-		return nil
+		plan.singleUse = row
 	}
-	return korvelv1.Errorf(code, "KeyPackage %x of user %q is %s", join.KeyPackageRef, e.user, cause)
+	return ""
+}
+
+func (e *editor) needsKeyPackageRow(join *servicepb.PrepareJoin) bool {
+	return len(join.KeyPackageRef) > 0 && !bytes.Equal(join.KeyPackageRef, e.LastResortRef)
+}
+
+func matchAttempt(expected *servicepb.JoinAttempt) func(*servicepb.JoinAttempt) bool {
+	return func(attempt *servicepb.JoinAttempt) bool {
+		return hasSameEpoch(attempt, expected) && bytes.Equal(attempt.CommitHash, expected.CommitHash)
+	}
+}
+
+func hasSameEpoch(a, b *servicepb.JoinAttempt) bool {
+	return a.Epoch == b.Epoch && bytes.Equal(a.GroupId, b.GroupId)
 }
 
 // isBlocked reports whether attempt must wait for the package's open attempts. Attempts in one
 // epoch of one group may share a package, because at most one of them is applied.
 func isBlocked(row *accountpb.KeyPackageRow, attempt *servicepb.JoinAttempt) bool {
 	open := row.GetAttempts()
-	return len(open) >= maxAttemptsPerKeyPackage ||
-		len(open) > 0 && (open[0].Epoch != attempt.Epoch || !bytes.Equal(open[0].GroupId, attempt.GroupId))
+	if len(open) == 0 || slices.ContainsFunc(open, matchAttempt(attempt)) {
+		return false
+	}
+	return len(open) >= maxAttemptsPerKeyPackage || !hasSameEpoch(open[0], attempt)
 }
 
 func (t *transaction) listBlockingAttempts(joins []*servicepb.PrepareJoin) (attempts []*servicepb.JoinAttempt) {
@@ -92,26 +132,15 @@ func (t *transaction) listBlockingAttempts(joins []*servicepb.PrepareJoin) (atte
 }
 
 func (e *editor) getIntent(attempt *servicepb.JoinAttempt) *accountpb.Intent {
+	if len(e.Intents) == 0 {
+		return nil
+	}
 	return getRow[accountpb.Intent](e.store, buildIntentKey(e.user, attempt))
 }
 
-// getSingleUseKeyPackage returns the row of the join's package if it is single use and unused.
-func (e *editor) getSingleUseKeyPackage(join *servicepb.PrepareJoin) *accountpb.KeyPackageRow {
-	if len(join.KeyPackageRef) == 0 || bytes.Equal(join.KeyPackageRef, e.LastResortRef) {
-		return nil
-	}
-	if row := e.getKeyPackage(join.KeyPackageRef); len(row.GetClaimDigest()) > 0 {
-		return row
-	}
-	return nil
-}
-
-func (e *editor) recordIntent(join *servicepb.PrepareJoin) {
-	if e.getIntent(join.Attempt) != nil {
-		return
-	}
+func (e *editor) recordIntent(join *servicepb.PrepareJoin, row *accountpb.KeyPackageRow) {
 	intent := &accountpb.Intent{Join: join}
-	if row := e.getSingleUseKeyPackage(join); row != nil {
+	if row != nil {
 		intent.MembershipSequence = e.getMembership(join.Attempt.GroupId).GetMembership().GetSequence()
 		row.Attempts = append(row.Attempts, join.Attempt)
 		e.setRow(tableKeyPackage, join.KeyPackageRef, row)
@@ -129,15 +158,18 @@ func (e *editor) closeIntent(intent *accountpb.Intent, membership *korvelv1.Memb
 	if join.RevocationCount < e.RevocationCount {
 		e.markVisibleChange()
 	}
-	row := e.getSingleUseKeyPackage(join)
-	if row == nil {
+	if !e.needsKeyPackageRow(join) {
+		return
+	}
+	row := e.getKeyPackage(join.KeyPackageRef)
+	if len(row.GetClaimDigest()) == 0 {
 		return
 	}
 	if membership.GetSequence() > intent.MembershipSequence {
 		e.deleteRow(tableClaim, row.ClaimDigest)
 		row = &accountpb.KeyPackageRow{}
 	}
-	row.Attempts = slices.DeleteFunc(row.Attempts, func(open *servicepb.JoinAttempt) bool { return bytes.Equal(open.CommitHash, join.Attempt.CommitHash) })
+	row.Attempts = slices.DeleteFunc(row.Attempts, matchAttempt(join.Attempt))
 	e.setRow(tableKeyPackage, join.KeyPackageRef, row)
 }
 

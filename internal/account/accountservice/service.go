@@ -78,7 +78,6 @@ type service struct {
 	claims   *claimLimiter
 	replica  shard.Replica
 	router   shard.Router
-	rows     rowCache
 	// uploadSlots bounds the node's concurrent KeyPackage verifications, which would delay Raft.
 	uploadSlots chan struct{}
 
@@ -108,11 +107,10 @@ func (s *service) getLeader(ctx context.Context) *leader {
 }
 
 func (s *service) Apply(store shard.Store, command []byte) any {
-	s.rows.Store = store
-	return account.ApplyEncoded(&s.rows, command)
+	return account.ApplyEncoded(store, command)
 }
 
-func (s *service) ResetCaches() { s.rows.dropRows() }
+func (s *service) ResetCaches() {}
 
 func (s *service) ObserveApplied(results []any) {
 	leader := s.getLeader(s.replica.LeaderContext())
