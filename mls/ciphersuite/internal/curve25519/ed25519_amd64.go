@@ -12,7 +12,7 @@ import (
 )
 
 // A packed point has (X, Y, Z, T) in its first four lanes, and a packed addend
-// has (X + Y, X - Y, 2*Z, 2*d*T).
+// has (X + Y, X - Y, 2*Z, 2*d*T). Their kernels need IFMA.
 
 // doublePackedPoint doubles point count times. count must be positive.
 //
@@ -145,6 +145,9 @@ func (vectorised) sign(seed, public, message []byte) []byte {
 // verify makes the checks of crypto/ed25519: S is canonical, the public key need
 // not be, and R equals the encoding of S*B - k*A, without the cofactor.
 func (vectorised) verify(public, message, signature []byte) bool {
+	if !hasIFMA {
+		return portable{}.verify(public, message, signature)
+	}
 	if len(signature) != 2*Size {
 		return false
 	}

@@ -16,30 +16,21 @@ const (
 	digitCount  = 1 << windowBits
 )
 
-// pointVector holds eight Edwards points in extended coordinates.
+// pointVector holds one Edwards point for each lane, in extended coordinates.
 type pointVector struct{ x, y, z, t vector }
 
-// addendVector holds y + x, y - x and 2*d*x*y of eight affine points.
+// addendVector holds y + x, y - x and 2*d*x*y of one affine point for each lane.
 type addendVector [3]vector
 
 // tableWindow holds the addends of digit * 16^window * B, indexed by
 // coordinate, limb and digit.
 type tableWindow [3][limbCount][digitCount]uint64
 
-//go:noescape
-func addPoints(sum *pointVector, addend *addendVector)
-
-// selectAddends sets lane i to entry digits[i] of windows[i/lanesPerWindow], in
-// constant time. lanesPerWindow must be 1, 2, 4 or 8.
-//
-//go:noescape
-func selectAddends(addend *addendVector, windows *tableWindow, digits *[laneCount]byte, lanesPerWindow int)
-
 // twiceD holds 2*d = -2 * 121665 / 121666 in every lane.
 var twiceD = func() (v vector) {
 	d := new(field.Element).One()
 	d.Negate(d.Mult32(d.Invert(d.Mult32(d, 121666)), 2*121665))
-	for lane := range laneCount {
+	for lane := range maxLaneCount {
 		v.setLane(lane, d.Bytes())
 	}
 	return v
@@ -69,7 +60,7 @@ func (w *tableWindow) storePoints(firstDigit int, points *pointVector) {
 	for coordinate, term := range points.computeAddend() {
 		multiplyVectors(&term, &term, &inverse)
 		for limb := range term {
-			copy(w[coordinate][limb][firstDigit:], term[limb][:])
+			copy(w[coordinate][limb][firstDigit:], term[limb][:laneCount])
 		}
 	}
 }
@@ -90,10 +81,10 @@ func (p *pointVector) computeAddend() (addend addendVector) {
 }
 
 // multiplyBase returns scalars[i] * B in lane i, in constant time. Fewer than
-// eight scalars are split over the idle lanes, whose sums are added at the end.
+// laneCount scalars are split over the idle lanes, whose sums are added at the end.
 func multiplyBase(scalars [][Size]byte) pointVector {
 	table, lanesPerWindow := loadBaseTable(), 1<<bits.Len(uint(len(scalars)-1))
-	var digits [windowCount * laneCount]byte
+	var digits [windowCount * maxLaneCount]byte
 	for lane := range scalars {
 		for i, value := range &scalars[lane] {
 			digits[2*i*lanesPerWindow+lane] = value % digitCount
@@ -103,7 +94,7 @@ func multiplyBase(scalars [][Size]byte) pointVector {
 	sum := pointVector{y: ones, z: ones}
 	var addend addendVector
 	for window := 0; window < windowCount; window += laneCount / lanesPerWindow {
-		selectAddends(&addend, &table[window], (*[laneCount]byte)(digits[window*lanesPerWindow:]), lanesPerWindow)
+		selectAddends(&addend, table[window:], digits[window*lanesPerWindow:], lanesPerWindow)
 		addPoints(&sum, &addend)
 	}
 	for distance := laneCount / 2; distance >= lanesPerWindow; distance /= 2 {

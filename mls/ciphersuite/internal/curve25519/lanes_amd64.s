@@ -21,8 +21,8 @@
 
 #define STORE_CARRIED(base, index, X) CARRY(X); STORE(base, index, X)
 
-// func multiplyVectors(product, x, y *vector)
-TEXT ·multiplyVectors(SB), NOSPLIT, $0-24
+// func multiplyVectorsIFMA(product, x, y *vector)
+TEXT ·multiplyVectorsIFMA(SB), NOSPLIT, $0-24
 	MOVQ product+0(FP), DI
 	MOVQ x+8(FP), SI
 	MOVQ y+16(FP), DX
@@ -34,8 +34,8 @@ TEXT ·multiplyVectors(SB), NOSPLIT, $0-24
 	VZEROUPPER
 	RET
 
-// func squareVector(power, x *vector, count int)
-TEXT ·squareVector(SB), NOSPLIT, $0-24
+// func squareVectorIFMA(power, x *vector, count int)
+TEXT ·squareVectorIFMA(SB), NOSPLIT, $0-24
 	MOVQ power+0(FP), DI
 	MOVQ x+8(FP), SI
 	MOVQ count+16(FP), CX
@@ -52,8 +52,8 @@ loop:
 	VZEROUPPER
 	RET
 
-// func addAndSubtractVectors(sum, difference, x, y *vector)
-TEXT ·addAndSubtractVectors(SB), NOSPLIT, $0-32
+// func addAndSubtractVectorsIFMA(sum, difference, x, y *vector)
+TEXT ·addAndSubtractVectorsIFMA(SB), NOSPLIT, $0-32
 	MOVQ sum+0(FP), DI
 	MOVQ difference+8(FP), BX
 	MOVQ x+16(FP), SI
@@ -75,8 +75,8 @@ TEXT ·addAndSubtractVectors(SB), NOSPLIT, $0-32
 #define LADDER_X3 3
 #define LADDER_Z3 4
 
-// func runLadders(state *ladderState, swaps *[4][8]uint64)
-TEXT ·runLadders(SB), NOSPLIT, $0-16
+// func runLaddersIFMA(state *ladderState, swaps *[4][8]uint64)
+TEXT ·runLaddersIFMA(SB), NOSPLIT, $0-16
 	MOVQ state+0(FP), DI
 	MOVQ swaps+8(FP), SI
 	LOAD_CONSTANTS
@@ -144,8 +144,8 @@ loop:
 // The complete addition of Hisil, Wong, Carter and Dawson, with the names of
 // RFC 8032 section 5.1.4.
 //
-// func addPoints(sum *pointVector, addend *addendVector)
-TEXT ·addPoints(SB), NOSPLIT, $0-16
+// func addPointsIFMA(sum *pointVector, addend *addendVector)
+TEXT ·addPointsIFMA(SB), NOSPLIT, $0-16
 	MOVQ sum+0(FP), DI
 	MOVQ addend+8(FP), SI
 	LOAD_CONSTANTS
@@ -177,12 +177,12 @@ TEXT ·addPoints(SB), NOSPLIT, $0-16
 #define SELECT_LIMB(r) VMOVDQU64 (SI), T0; VPERMT2Q 64(SI), T1, T0; VMOVDQA64 T0, K1, r; ADDQ $128, SI
 #define SELECT(R) SELECT_LIMB(R(L0)); SELECT_LIMB(R(L1)); SELECT_LIMB(R(L2)); SELECT_LIMB(R(L3)); SELECT_LIMB(R(L4))
 
-// func selectAddends(addend *addendVector, windows *tableWindow, digits *[8]byte, lanesPerWindow int)
-TEXT ·selectAddends(SB), NOSPLIT, $0-32
+// func selectAddendsIFMA(addend *addendVector, windows []tableWindow, digits []byte, lanesPerWindow int)
+TEXT ·selectAddendsIFMA(SB), NOSPLIT, $0-64
 	MOVQ      addend+0(FP), DI
-	MOVQ      windows+8(FP), SI
-	MOVQ      digits+16(FP), DX
-	MOVQ      lanesPerWindow+24(FP), CX
+	MOVQ      windows_base+8(FP), SI
+	MOVQ      digits_base+32(FP), DX
+	MOVQ      lanesPerWindow+56(FP), CX
 	VPMOVZXBQ (DX), T1
 	MOVL      $0xff, AX
 

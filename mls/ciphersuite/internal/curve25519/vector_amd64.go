@@ -6,42 +6,21 @@ import (
 	"encoding/binary"
 
 	"filippo.io/edwards25519/field"
-	"golang.org/x/sys/cpu"
 )
 
-// vectorised is the implementation on AVX-512 IFMA.
-type vectorised struct{}
-
-func init() {
-	if cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512F && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512DQ {
-		selected = vectorised{}
-	}
-}
-
 const (
-	laneCount = 8
-	limbCount = 5
-	limbBits  = 51
-	limbMask  = 1<<limbBits - 1
+	maxLaneCount = 8
+	limbCount    = 5
+	limbBits     = 51
+	limbMask     = 1<<limbBits - 1
 )
 
 // vector holds one field element in each lane, indexed by limb and then by lane.
 // Every kernel takes and returns carried limbs (see field_amd64.h), and permits
 // its result to alias an argument.
-type vector [limbCount][laneCount]uint64
+type vector [limbCount][maxLaneCount]uint64
 
 var ones = vector{{1, 1, 1, 1, 1, 1, 1, 1}}
-
-//go:noescape
-func multiplyVectors(product, x, y *vector)
-
-// squareVector squares x count times. count must be positive.
-//
-//go:noescape
-func squareVector(power, x *vector, count int)
-
-//go:noescape
-func addAndSubtractVectors(sum, difference, x, y *vector)
 
 func decodeWords(encoded []byte) (words [4]uint64) {
 	for i := range words {

@@ -4,18 +4,16 @@ package curve25519
 
 import "slices"
 
-// maxPackedLadderCount is the number of packed ladders that take less time than one eight-lane ladder.
-const maxPackedLadderCount = 3
+// Up to this many packed or scalar ladders take less time than one ladder in all lanes.
+const (
+	maxPackedLadderCount = 3
+	maxScalarLadderCount = 2
+)
 
-// ladderState holds the variables of RFC 7748 section 5 for eight ladders.
+// ladderState holds the variables of RFC 7748 section 5 for one ladder in each lane.
 type ladderState struct{ x1, x2, z2, x3, z3 vector }
 
-// runLadders leaves the results in x2 and z2. swaps is indexed by word and lane.
-//
-//go:noescape
-func runLadders(state *ladderState, swaps *[4][laneCount]uint64)
-
-// runPackedLadder runs one ladder. The lanes of state are (x2, z2, x3, z3), and
+// runPackedLadder runs one ladder and needs IFMA. The lanes of state are (x2, z2, x3, z3), and
 // those of factors are (1, 1, 1, x1).
 //
 //go:noescape
@@ -38,9 +36,12 @@ func computeSwaps(scalar []byte) [4]uint64 {
 
 func (vectorised) computeSharedSecrets(out, scalars, points [][]byte) {
 	for results := range slices.Chunk(out, laneCount) {
-		if len(results) <= maxPackedLadderCount {
+		switch {
+		case hasIFMA && len(results) <= maxPackedLadderCount:
 			multiplyPointsInSequence(results, scalars, points)
-		} else {
+		case len(results) <= maxScalarLadderCount:
+			portable{}.computeSharedSecrets(results, scalars[:len(results)], points)
+		default:
 			multiplyPointsInLanes(results, scalars, points)
 		}
 		scalars, points = scalars[len(results):], points[len(results):]
@@ -63,7 +64,7 @@ func multiplyPointsInSequence(out, scalars, points [][]byte) {
 
 func multiplyPointsInLanes(out, scalars, points [][]byte) {
 	state := ladderState{x2: ones, z3: ones}
-	var swaps [4][laneCount]uint64
+	var swaps [4][maxLaneCount]uint64
 	for lane := range out {
 		state.x1.setLane(lane, points[lane])
 		for i, word := range computeSwaps(scalars[lane]) {
@@ -79,7 +80,7 @@ func multiplyPointsInLanes(out, scalars, points [][]byte) {
 // applies, and maps the result to u = (1 + y) / (1 - y).
 func (vectorised) derivePublicKeys(out, scalars [][]byte) {
 	for results := range slices.Chunk(out, laneCount) {
-		var clamped [laneCount][Size]byte
+		var clamped [maxLaneCount][Size]byte
 		for lane := range results {
 			clamped[lane] = clampScalar(scalars[lane])
 		}
