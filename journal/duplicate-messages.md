@@ -1,0 +1,35 @@
+# Finding duplicate messages
+
+## Problem
+
+A retried message must get its original sequence, and a second message with the same generation ID
+must be refused. Both must hold across leader changes, and an epoch can have any number of messages.
+A Pebble key costs about 3 µs on each replica (`message-storage.md`), and the budget for everything is
+20 µs for each message and replica.
+
+## Options
+
+| Option | Cost | Verdict |
+|---|---|---|
+| A key for each generation ID | One more write, one read of an absent key and one deletion for each message | Not built |
+| A set of the epoch's IDs in memory | Unbounded memory, and a scan of the whole epoch on a cache miss | Not built |
+| Search only the records after the sender's cursor | No key; usually no read | Chosen |
+
+A sender has processed the log up to its cursor, so its own earlier copy or a sibling's collision can
+only come after it. Apply compares 4-byte fingerprints of those records and reads one only on a match.
+The fingerprints are a cache that Apply refills from the records, so the result is the same on every
+replica; `TestDuplicateDetectionMatchesAModelWithAnyCache` checks that. For a cursor more than 2,048
+records behind, the leader searches a snapshot and proposes the message again.
+
+`is_retry` cannot skip the search: the router resends without setting it, and the original can
+arrive after the retry.
+
+A message writes one key. The head is that of the last record, and retention needs one queue entry
+for each group rather than for each message.
+
+## Failure: the first cache entry
+
+The first entry had a map of sender names and kept up to 4,096 fingerprints for every group. In
+profiles of a node under `benchmarks/throughput`, Apply took 16.8% of the CPU, and the sender lookup
+alone 6.3%, because each step was a CPU cache miss. With name hashes and 16 fingerprints inside the
+entry, growing only on demand, Apply took 9.4%. Each figure is one profile on a busy machine.

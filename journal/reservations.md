@@ -1,0 +1,48 @@
+# Reservations and held proposals
+
+## Problem
+
+A refresh is a commit, and one commit wins each epoch. A sibling whose round trip is longer than the
+group's commit interval never wins. After a recall, hundreds of users must refresh the same group:
+one after another, 400 users at 200 ms need 80 s, and P3 allows 60.
+
+## Options
+
+| Option | 60 users, round trips of 200-260 ms | Verdict |
+|---|---|---|
+| A queue of reservations, one commit each | 14.8 s, 60 epochs | Kept for at most two waiters, for resyncs, and for clients that cannot propose |
+| Grant the epoch at once, and invite the others to propose for it | Not built | The holder's commit and the proposals arrive after the same round trip, so the holder's commit (up to 411 KB) must be refused or the proposals are wasted |
+| Collect proposals while nobody holds the epoch, then grant it with them | 0.86 s, 3 epochs | Chosen |
+
+The times are virtual, with real MLS and no CPU cost: `TestManyRefreshesShareFewCommits`, and the
+same test with `canPropose` false.
+
+A request that must wait is parked in the leader and answered when the epoch ends, so it neither
+polls nor builds a commit for an epoch that it cannot have. With very unequal round trips (10 users,
+30 ms to 2.5 s), collection gains nothing: 12.3 s and 10 epochs either way.
+
+The schedule is in the leader's memory. In the log it would add a synced write to each lost race,
+and losing it costs each waiter one more attempt.
+
+## A refusal must be final
+
+The router resends a request whose reply was lost, so two copies of a commit can be in flight. If
+one copy is refused because of a reservation, the other could be applied after the reservation
+expires, when the device has already deleted that commit's secrets. A commit that is refused while
+its epoch is open is therefore barred through the log. The bar's hash covers the Welcome too, because
+a commit that only adds members is deterministic and would otherwise stay barred when it is rebuilt.
+
+## Failure: priority inversion under overload
+
+`faults.toml` on five 2-core machines overloaded the nodes, and 16 of 40 revocations took 60-112 s.
+The first guess was serial reservations behind slow holders in the hot groups. It was wrong. In the
+three revocations that were traced, the last group had fewer than one commit attempt a second, and
+nearly every refresh attempt ended in `OUTCOME_UNKNOWN`.
+
+Refreshes had their own workers, but an ordinary commit held its group's lock while it waited for
+an ordinary worker. That queue was unbounded and kept requests whose callers had timed out and
+retried. A refresh waited for the whole queue once for each retry ahead of it.
+
+Now validation, bars and the reading of missed records happen outside the lock, a request leaves
+the ordinary queue after 1 s with `OVERLOADED`, and tree reads for a stale leaf use the refresh
+workers. `TestOverloadIsShedAndDoesNotDelayARefresh` keeps the case.
