@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	chunkQueueLength      = 1024
 	entriesPerChunk       = 1024
 	observationShardCount = 256
 )
@@ -38,11 +39,12 @@ type View struct {
 
 // Recorder writes one worker's history file. It is safe for concurrent use.
 type Recorder struct {
-	mutex      sync.Mutex
-	writer     *fileWriter
+	mutex sync.Mutex
+	// chunks leads to the goroutine that writes the file, so a slow disk does not delay devices.
+	chunks     chan *History
+	written    chan error
 	chunk      *History
 	entryCount int
-	err        error
 
 	views [observationShardCount]struct {
 		sync.RWMutex
@@ -56,7 +58,16 @@ func NewRecorder(path string) (*Recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Recorder{writer: writer, chunk: &History{}}
+	r := &Recorder{chunks: make(chan *History, chunkQueueLength), written: make(chan error), chunk: &History{}}
+	go func() {
+		var err error
+		for chunk := range r.chunks {
+			if err == nil {
+				err = writer.writeChunk(chunk)
+			}
+		}
+		r.written <- errors.Join(err, writer.close())
+	}()
 	for index := range r.views {
 		r.views[index].seen = map[View]bool{}
 	}
@@ -68,12 +79,12 @@ func NewRecorder(path string) (*Recorder, error) {
 func (r *Recorder) Record(appendEntries func(*History)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.writer == nil || r.err != nil {
+	if r.chunk == nil {
 		return
 	}
 	appendEntries(r.chunk)
 	if r.entryCount++; r.entryCount%entriesPerChunk == 0 {
-		r.err = r.writer.writeChunk(r.chunk)
+		r.chunks <- r.chunk
 		r.chunk = &History{}
 	}
 }
@@ -99,15 +110,14 @@ func (r *Recorder) RecordView(device uint32, view View) {
 	})
 }
 
-// Close completes the file and returns the first write error.
+// Close completes the file and returns the first write error. Call it once.
 func (r *Recorder) Close() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.writer != nil {
-		r.err = errors.Join(r.err, r.writer.writeChunk(r.chunk), r.writer.close())
-		r.writer = nil
-	}
-	return r.err
+	r.chunks <- r.chunk
+	close(r.chunks)
+	r.chunk = nil
+	return <-r.written
 }
 
 // AddDelivery records that the application received the message at sequence. With startRun, the

@@ -95,13 +95,15 @@ func (i *injector) runFault(ctx context.Context, index int, fault workload.Fault
 
 // listCandidates returns the nodes that target may name, in order of preference, and how many it needs.
 func (i *injector) listCandidates(ctx context.Context, faultIndex int, target string) (nodes []*localcluster.Node, count int) {
+	shuffleNodes := func(nodes []*localcluster.Node) []*localcluster.Node {
+		i.plan.NewRandom("fault target", faultIndex).Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+		return nodes
+	}
 	var placement localcluster.Placement
 	var err error
 	switch target {
 	case workload.TargetAny:
-		nodes = slices.Clone(i.cluster.Nodes())
-		i.plan.NewRandom("fault target", faultIndex).Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-		return nodes, 1
+		return shuffleNodes(slices.Clone(i.cluster.Nodes())), 1
 	case workload.TargetAccountLeader, workload.TargetAccountFollower:
 		placement, err = i.cluster.FindAccountShard(ctx, i.formatUserName(0))
 	default:
@@ -114,7 +116,7 @@ func (i *injector) listCandidates(ctx context.Context, faultIndex int, target st
 	case target == workload.TargetAccountFollower:
 		return placement.Followers, 1
 	case target == workload.TargetHotGroupQuorum:
-		return replicas, len(replicas)/2 + 1
+		return shuffleNodes(replicas), len(replicas)/2 + 1
 	default:
 		return replicas[:1], 1
 	}
