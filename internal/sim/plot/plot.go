@@ -34,6 +34,7 @@ func WriteFiles(r *report.Report, outputDirectory string) (paths []string, err e
 	}{{"revocation_progress.svg", drawRevocationProgress}, {"latency.svg", drawLatency}} {
 		figure, path := plot.New(), filepath.Join(outputDirectory, output.fileName)
 		figure.Add(plotter.NewGrid())
+		figure.Legend.Padding = vg.Points(3)
 		if err := output.draw(figure, r); err != nil {
 			return paths, fmt.Errorf("drawing %s: %w", path, err)
 		}

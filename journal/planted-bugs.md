@@ -1,0 +1,42 @@
+# Can the checker fail?
+
+A run without violations means something only if a faulty system produces them. Each bug below was
+planted alone in a scratch copy, by a model that wrote neither the server nor `internal/sim/check`,
+but did write the stolen-device model. Unless a row says otherwise, the run was
+`korvel-sim run workloads/random.toml --seed 1`. Each workload was also run with seed 1 and no bug,
+and showed no violation.
+
+## Caught at once
+
+| Planted bug | Violations | Example, abridged |
+|---|---|---|
+| Raft commits on the leader's own acknowledgement | P1, P3, P4, P7 | a commit acknowledged at sequence 16 is not in the final log |
+| A commit that lost its epoch is acknowledged | P1, P3, P4 | two commits were accepted for epoch 6 |
+| Revocation does not void KeyPackages | P2 | a stale KeyPackage was handed out 1010 µs after the acknowledgement |
+| `PrepareJoin` accepts a stale KeyPackage | P2, P3 | a stale leaf entered a group after the acknowledgement |
+| Done is reported with one group left | P3, for 1 of 8 users | done was reported before the refresh |
+| Consecutive reservations overlap by one | P4 | operation generation 3 occurs twice |
+| The SDK repeats every 16th generation | P4 | operation generation 0 occurs twice |
+| A duplicate generation ID is accepted | P4 | a message has the generation ID of another accepted message |
+| A gateway keeps a revoked device's session | P6 | a fetch sent after the acknowledgement was served |
+| A revoked device can authenticate again | P6 | an authentication after the acknowledgement was served |
+| A retried message is not recognised | P5, P7 | one message is at sequences 9 and 7 |
+| The SDK drops 2% of messages | P3, P7 | received 4 of 5 messages, and no gap |
+| The SDK delivers 2% of messages twice | P7 | received sequence 7 after 7 |
+| An unknown outcome is answered as a final refusal (run with three pauses of `hot_group_quorum`) | P5, P7 | refused with WRONG_EPOCH but applied |
+
+## Missed at first
+
+| Planted bug | Why it was missed | Change | Result |
+|---|---|---|---|
+| The refresh derives its keys from the old derivation epoch but names the new one | The stolen-device model believed the leaf's `epoch_id`. | It tries its operation secrets on one refresh. | P3, for 8 of 8 users |
+| The new derivation epoch is sealed under the inner epoch before the Remove | The model decrypted the transfer and then refused it by the SDK's policy. | It accepts the next epoch. | P3 |
+| The account acknowledges without waiting for leases | Missed with seeds 1-5: a healthy gateway hears of the revocation as fast as the client does. | The fault `partial_partition`, scripted 200 ms before each report. | P6, with both seeds |
+| Raft commits on the leader's own acknowledgement, under `hot_group_quorum` faults only | That fault always included the leader. | It draws a random majority. | P5: accepted without a quorum |
+
+## Still missed by the simulator
+
+| Planted bug | Runs | Caught by |
+|---|---|---|
+| A write that is in flight when leadership is lost is answered "not applied, retry" | Seeds 1-5, and one run with quorum pauses. The SDK's identical retry succeeds, so the history cannot show which copy was applied. | Five tests in `internal/cluster`, including `TestRandomFaults` |
+| A restarted replica trusts its disk (I8) | Seeds 2-5, and two runs with an old disk during a partition. Why they lost nothing was not investigated. | Seven tests in `internal/cluster`, including `TestOldDiskAndLaggingReplicaDoNotServe` |
