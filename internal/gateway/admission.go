@@ -15,7 +15,7 @@ const (
 	maxInactiveSessionsPerUser = 2 * korvelv1.MaxDevices
 	inactiveSessionDivisor     = 10
 	maxSessionsPerConnection   = 16384
-	maxSubscriptionsPerSession = 32768
+	maxSubscriptionsPerSession = 65536
 	// requestOverheadBytes is charged for each request in addition to its size.
 	requestOverheadBytes = 4 << 10
 	// fairShareBytes is what a session may have in flight while the node is congested.

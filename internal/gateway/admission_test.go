@@ -14,7 +14,7 @@ import (
 var smallLimits = Limits{MaxRequestBytes: 512 * requestOverheadBytes}
 
 // sendUntilRefused sends to the groups that selectGroup returns, whose shards must not reply.
-func (s *testSession) sendUntilRefused(selectGroup func() groupID) *korvelv1.Error {
+func (s *testSession) sendUntilRefused(selectGroup func() groupID) *korvelv1.Response {
 	for {
 		id := s.sendRequest(buildSend(selectGroup(), 1))
 		synctest.Wait()
@@ -22,7 +22,8 @@ func (s *testSession) sendUntilRefused(selectGroup func() groupID) *korvelv1.Err
 		response := s.responses[id]
 		s.mutex.Unlock()
 		if response != nil {
-			return s.expectResponseCode(id, korvelv1.Error_OVERLOADED)
+			s.expectResponseCode(id, korvelv1.Error_OVERLOADED)
+			return response
 		}
 	}
 }
@@ -41,7 +42,7 @@ func TestOneSessionOrGroupCannotStarveOthers(t *testing.T) {
 			client := connectClient(t, g)
 			heavy, light := client.openSession("heavy"), client.openSession("light")
 			b.holdReplies(servicepb.MethodDeviceRequest)
-			if refusal := heavy.sendUntilRefused(selectGroup); !strings.Contains(refusal.Message, scope) || refusal.RetryAfterMs == 0 {
+			if refusal := heavy.sendUntilRefused(selectGroup).GetError(); !strings.Contains(refusal.Message, scope) || refusal.RetryAfterMs == 0 {
 				t.Errorf("the refusal is %v, expected the limit of a %s and a retry delay", refusal, scope)
 			}
 			b.interceptReply.Store(nil)

@@ -170,18 +170,17 @@ func (s *testSession) sendRequest(request *korvelv1.Request) uint64 {
 	return request.Id
 }
 
-func (s *testSession) expectCode(request *korvelv1.Request, expected korvelv1.Error_Code) *korvelv1.Error {
+func (s *testSession) expectCode(request *korvelv1.Request, expected korvelv1.Error_Code) {
 	s.t.Helper()
-	return s.expectResponseCode(s.sendRequest(request), expected)
+	s.expectResponseCode(s.sendRequest(request), expected)
 }
 
-func (s *testSession) expectResponseCode(id uint64, expected korvelv1.Error_Code) *korvelv1.Error {
+func (s *testSession) expectResponseCode(id uint64, expected korvelv1.Error_Code) {
 	s.t.Helper()
 	refusal := s.waitForResponse(id).GetError()
 	if refusal.GetCode() != expected {
 		s.t.Fatalf("request %d returned %v %q, expected %v", id, refusal.GetCode(), refusal.GetMessage(), expected)
 	}
-	return refusal
 }
 
 func (s *testSession) getPushes() receivedPushes {

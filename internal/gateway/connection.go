@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -101,6 +102,9 @@ func (c *connection) handleField(field wireField) error {
 	if field.number != fieldRequests {
 		return nil
 	}
+	// Even a refusal is output, so a client that does not read is not read either.
+	for c.outbox.exceedsBacklog(responseBacklogBytes) && shard.SleepContext(c.ctx, backlogPollInterval) {
+	}
 	r, err := parseRequest(field.bytes)
 	if err != nil {
 		return err
@@ -132,8 +136,6 @@ func (c *connection) handleRequest(r request) *korvelv1.Error {
 		return c.authenticate(r)
 	case s == nil:
 		return errSessionClosed
-	case !r.kind.hasPriority && c.outbox.exceedsBacklog(responseBacklogBytes):
-		return c.gateway.shedRequest("output", errSlowReader.Error())
 	case r.kind.name == "subscribe":
 		return s.subscribe(r)
 	}

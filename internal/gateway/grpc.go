@@ -44,7 +44,7 @@ type deliveryServer struct {
 
 func (s deliveryServer) Exchange(stream korvelv1.Delivery_ExchangeServer) error {
 	client, _ := peer.FromContext(stream.Context())
-	adapter := grpcStream{stream, client.LocalAddr.(socketAddress).socket, make(chan error, 1)}
+	adapter := &grpcStream{stream: stream, socket: client.LocalAddr.(socketAddress).socket, causes: make(chan error, 1)}
 	s.gateway.AcceptStream(adapter)
 	err := <-adapter.causes
 	switch _, isStatus := status.FromError(err); {
@@ -59,21 +59,22 @@ func (s deliveryServer) Exchange(stream korvelv1.Delivery_ExchangeServer) error 
 }
 
 type grpcStream struct {
-	stream grpc.ServerStream
-	socket *socket
-	causes chan error
+	stream       grpc.ServerStream
+	socket       *socket
+	causes       chan error
+	chargedBytes int
 }
 
-func (s grpcStream) Abort(cause error) { s.causes <- cause }
+func (s *grpcStream) Abort(cause error) { s.causes <- cause }
 
-func (s grpcStream) ReadFrame() ([]byte, error) {
-	var frame encodedFrame
-	err := s.stream.RecvMsg(&frame)
-	s.socket.releaseFrame(frame)
-	return frame, err
+func (s *grpcStream) ReadFrame() ([]byte, error) {
+	return s.socket.readFrame(&s.chargedBytes, func() (frame []byte, err error) {
+		err = s.stream.RecvMsg((*encodedFrame)(&frame))
+		return frame, err
+	})
 }
 
-func (s grpcStream) WriteFrame(frame []byte) error { return s.stream.SendMsg((*encodedFrame)(&frame)) }
+func (s *grpcStream) WriteFrame(frame []byte) error { return s.stream.SendMsg((*encodedFrame)(&frame)) }
 
 // encodedFrame passes through korvelv1.Codec unchanged.
 type encodedFrame []byte

@@ -16,11 +16,12 @@ const (
 	targetFrameBytes = 64 << 10
 	// Above pushBacklogBytes of queued output, pushes are merged into one notification per topic.
 	pushBacklogBytes = 4 << 20
-	// Above responseBacklogBytes, requests are refused. At maxBacklogBytes the connection is closed.
+	// Above responseBacklogBytes, no request is read. At maxBacklogBytes the connection is closed.
 	responseBacklogBytes = 16 << 20
 	maxBacklogBytes      = 64 << 20
-	// While the node's output budget is exhausted, those limits are divided by backlogDivisor.
-	backlogDivisor = 64
+	// While the node's output budget is exhausted, the first two limits are divided by backlogDivisor.
+	backlogDivisor      = 64
+	backlogPollInterval = 10 * time.Millisecond
 )
 
 // outbox is the bounded output queue of a connection. Its methods never block on the network. A

@@ -24,6 +24,7 @@ const (
 	smallRequestBytes   = 64 << 10
 	mediumRequestBytes  = 2 << 20
 	largeRequestBytes   = 16 << 20
+	linkRequestBytes    = 25 << 20
 	messageRequestBytes = korvelv1.MaxMessageBytes + 1<<10
 )
 
@@ -53,11 +54,11 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "enrol", destination: destinationOwnAccount, allowsInactive: true},
 	{name: "request_link", destination: destinationOwnAccount, allowsInactive: true},
 	{name: "get_link", destination: destinationOwnAccount, waitsInShard: true, allowsInactive: true},
-	{name: "inner_commit", destination: destinationOwnAccount, maxBytes: largeRequestBytes, hasPriority: true},
+	{name: "inner_commit", destination: destinationOwnAccount, maxBytes: linkRequestBytes, hasPriority: true},
 	{name: "inner_message", destination: destinationOwnAccount, maxBytes: largeRequestBytes},
 	{name: "get_inner_group", destination: destinationOwnAccount},
 	{name: "sync_account", destination: destinationOwnAccount, hasPriority: true},
-	{name: "revoke", destination: destinationOwnAccount, hasPriority: true, outlivesSession: true},
+	{name: "revoke", destination: destinationOwnAccount, maxBytes: mediumRequestBytes, hasPriority: true, outlivesSession: true},
 	{name: "get_revocation", destination: destinationOwnAccount, hasPriority: true},
 	{name: "list_devices", destination: destinationOwnAccount, hasPriority: true},
 	{name: "reserve_generations", destination: destinationOwnAccount},

@@ -11,6 +11,8 @@ import (
 // freeInputBytes is the size of the partial frame that a socket may hold outside Limits.MaxInputBytes.
 const freeInputBytes = 64 << 10
 
+const writeTimeout = 30 * time.Second
+
 var errInputExhausted = errors.New("the node's budget for partly received frames is exhausted")
 
 // socket is a client's TLS connection. Both transports buffer a frame until it is complete, before
@@ -19,6 +21,8 @@ type socket struct {
 	net.Conn // the TCP connection
 	tls      *tls.Conn
 	gateway  *Gateway
+	// deadlineRenewalTime belongs to the one goroutine that is writing.
+	deadlineRenewalTime time.Duration
 
 	mutex        sync.Mutex
 	partialBytes int
@@ -48,10 +52,27 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (s *socket) Write(data []byte) (int, error) { return s.tls.Write(data) }
+// Write fails if the client reads less than targetFrameBytes in writeTimeout.
+func (s *socket) Write(data []byte) (total int, err error) {
+	for total < len(data) && err == nil {
+		if now := readClock(); now > s.deadlineRenewalTime {
+			s.deadlineRenewalTime = now + writeTimeout
+			_ = s.Conn.SetWriteDeadline(time.Now().Add(2 * writeTimeout))
+		}
+		var count int
+		count, err = s.tls.Write(data[total:min(len(data), total+targetFrameBytes)])
+		total += count
+	}
+	return total, err
+}
 
-// releaseFrame uncharges a complete frame and a generous estimate of its transport headers.
-func (s *socket) releaseFrame(frame []byte) { s.addPartialBytes(-(len(frame) + len(frame)/256 + 32)) }
+// readFrame uncharges the stream's previous frame, which has been handled, and calls read.
+func (s *socket) readFrame(chargedBytes *int, read func() ([]byte, error)) ([]byte, error) {
+	s.addPartialBytes(-*chargedBytes)
+	frame, err := read()
+	*chargedBytes = len(frame) + len(frame)/256 + 32 // with an upper estimate of transport headers
+	return frame, err
+}
 
 func (s *socket) addPartialBytes(delta int) int {
 	s.mutex.Lock()
@@ -89,8 +110,8 @@ type socketAddress struct {
 	socket *socket
 }
 
-// SetWriteDeadline does nothing. The WebSocket library calls it for every message, and the outbox
-// already bounds what a blocked write can hold.
+// SetWriteDeadline does nothing. The WebSocket library calls it for every message, and Write sets
+// its own deadline less often.
 func (s *socket) SetWriteDeadline(time.Time) error { return nil }
 
 // SetDeadline sets only the read deadline.

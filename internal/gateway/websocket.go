@@ -23,22 +23,26 @@ func (g *Gateway) serveWebSocket(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return // Upgrade has responded
 	}
+	connection.SetReadLimit(korvelv1.MaxFrameBytes)
 	// Returning from the handler frees the HTTP server's buffers and stack.
-	g.AcceptStream(webSocketStream{connection})
+	g.AcceptStream(&webSocketStream{connection: connection})
 }
 
 // webSocketStream carries one frame in each binary message.
-type webSocketStream struct{ connection *websocket.Conn }
-
-func (s webSocketStream) ReadFrame() ([]byte, error) {
-	s.connection.SetReadLimit(korvelv1.MaxFrameBytes)
-	_, frame, err := s.connection.ReadMessage()
-	s.connection.NetConn().(*socket).releaseFrame(frame)
-	return frame, err
+type webSocketStream struct {
+	connection   *websocket.Conn
+	chargedBytes int
 }
 
-func (s webSocketStream) WriteFrame(frame []byte) error {
+func (s *webSocketStream) ReadFrame() ([]byte, error) {
+	return s.connection.NetConn().(*socket).readFrame(&s.chargedBytes, func() ([]byte, error) {
+		_, frame, err := s.connection.ReadMessage()
+		return frame, err
+	})
+}
+
+func (s *webSocketStream) WriteFrame(frame []byte) error {
 	return s.connection.WriteMessage(websocket.BinaryMessage, frame)
 }
 
-func (s webSocketStream) Abort(error) { _ = s.connection.Close() }
+func (s *webSocketStream) Abort(error) { _ = s.connection.Close() }

@@ -73,6 +73,7 @@ func Run(ctx context.Context, config *Config) (err error) {
 	if err := n.startServers(listener); err != nil {
 		return err
 	}
+	go tuneGarbageCollector(ctx)
 	n.logger.Info("node started", "node_id", config.NodeID, "client_address", config.Listen.Client, "peer_address", config.Listen.Peer)
 	return n.waitForExit(ctx, reloads)
 }

@@ -11,11 +11,15 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
+
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/pki"
 )
 
@@ -34,7 +38,6 @@ func requireNoError(t *testing.T, err error) {
 func startFixture(t *testing.T, options localcluster.Options) (context.Context, *fixture.Fixture) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
-	options.Configure = func(config *node.Config) { config.Cluster.AccountShards, config.Cluster.GroupShards = 2, 2 }
 	f, err := fixture.Start(ctx, options)
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, f.Close()) })
@@ -139,6 +142,23 @@ func TestReloadRefusesKeysOfAnotherCluster(t *testing.T) {
 		_, err := sender.AddMembers(ctx, group, enrolUser(ctx, t, f, "newcomer").User())
 		requireNoError(t, err)
 	})
+}
+
+func TestHealthAndReflection(t *testing.T) {
+	ctx, f := startFixture(t, localcluster.Options{NodeCount: 1})
+	channel, err := grpc.NewClient("passthrough:///"+f.Cluster.ClientAddresses()[0], grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(f.Cluster.ClientTLSConfig())))
+	requireNoError(t, err)
+	defer channel.Close()
+	if health, err := healthpb.NewHealthClient(channel).Check(ctx, &healthpb.HealthCheckRequest{}); health.GetStatus() != healthpb.HealthCheckResponse_SERVING {
+		t.Errorf("Check returned %v, %v, expected SERVING", health, err)
+	}
+	stream, err := reflectionpb.NewServerReflectionClient(channel).ServerReflectionInfo(ctx)
+	requireNoError(t, err)
+	query := &reflectionpb.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "korvel.v1.Delivery"}
+	requireNoError(t, stream.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: query}))
+	if response, err := stream.Recv(); response.GetFileDescriptorResponse() == nil {
+		t.Errorf("reflection returned %v, %v, expected a file descriptor", response, err)
+	}
 }
 
 func TestAlertsUseExportedMetrics(t *testing.T) {
