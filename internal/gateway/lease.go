@@ -171,10 +171,13 @@ func (l *lease) applyRevocation(device *servicepb.RevokedDevice) {
 	sessions := slices.Clone(l.sessions[device.User])
 	l.mutex.Unlock()
 	for _, s := range sessions {
-		if bytes.Equal(s.deviceKey, device.DeviceKey) {
-			s.endAndNotify(korvelv1.Errorf(korvelv1.Error_DEVICE_REVOKED, "device %x is revoked", s.deviceKey))
-		} else {
+		switch {
+		case !bytes.Equal(s.deviceKey, device.DeviceKey):
 			s.observeRevocations(device.RevocationCount, true)
+		case device.AccountDeactivated:
+			s.endAndNotify(korvelv1.Errorf(korvelv1.Error_ACCOUNT_DEACTIVATED, "the account of user %q is deactivated", s.user))
+		default:
+			s.endAndNotify(korvelv1.Errorf(korvelv1.Error_DEVICE_REVOKED, "device %x is revoked", s.deviceKey))
 		}
 	}
 }

@@ -715,12 +715,13 @@ func (x *LeaseRequest) GetIsInitial() bool {
 }
 
 type RevokedDevice struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	User            string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	DeviceKey       []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
-	RevocationCount uint64                 `protobuf:"varint,3,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	User               string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	DeviceKey          []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	RevocationCount    uint64                 `protobuf:"varint,3,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	AccountDeactivated bool                   `protobuf:"varint,4,opt,name=account_deactivated,json=accountDeactivated,proto3" json:"account_deactivated,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RevokedDevice) Reset() {
@@ -772,6 +773,13 @@ func (x *RevokedDevice) GetRevocationCount() uint64 {
 		return x.RevocationCount
 	}
 	return 0
+}
+
+func (x *RevokedDevice) GetAccountDeactivated() bool {
+	if x != nil {
+		return x.AccountDeactivated
+	}
+	return false
 }
 
 type LeaseGrant struct {
@@ -1485,12 +1493,13 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
-	"is_initial\x18\x03 \x01(\bR\tisInitial\"m\n" +
+	"is_initial\x18\x03 \x01(\bR\tisInitial\"\x9e\x01\n" +
 	"\rRevokedDevice\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12)\n" +
-	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\"\x9d\x01\n" +
+	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12/\n" +
+	"\x13account_deactivated\x18\x04 \x01(\bR\x12accountDeactivated\"\x9d\x01\n" +
 	"\n" +
 	"LeaseGrant\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x127\n" +

@@ -327,6 +327,7 @@ func (m *RevokedDevice) CloneVT() *RevokedDevice {
 	r := new(RevokedDevice)
 	r.User = m.User
 	r.RevocationCount = m.RevocationCount
+	r.AccountDeactivated = m.AccountDeactivated
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1339,6 +1340,16 @@ func (m *RevokedDevice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AccountDeactivated {
+		i--
+		if m.AccountDeactivated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RevocationCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationCount))
 		i--
@@ -2283,6 +2294,9 @@ func (m *RevokedDevice) SizeVT() (n int) {
 	}
 	if m.RevocationCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationCount))
+	}
+	if m.AccountDeactivated {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4195,6 +4209,26 @@ func (m *RevokedDevice) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountDeactivated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AccountDeactivated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
