@@ -11,7 +11,7 @@ trap 'rm -rf "$staging_directory"' EXIT
 mkdir -p "$staging_directory/$name" "$output_directory"
 (
 	cd "$repository"
-	CGO_ENABLED=0 go build -trimpath -ldflags=-w -o "$staging_directory/$name/bin/" ./cmd/...
+	CGO_ENABLED=0 go build -buildvcs=true -trimpath -ldflags=-w -o "$staging_directory/$name/bin/" ./cmd/...
 	cp -R README.md deploy docs workloads "$staging_directory/$name"
 )
 tar -czf "$output_directory/$name.tar.gz" -C "$staging_directory" "$name"

@@ -1,0 +1,59 @@
+# Shedding load at the gateway
+
+## Problem
+
+P3 gives a revocation 60 s whatever else the service is doing. The first admission control had only
+fixed byte budgets: 256 MiB of requests in flight for a node, with fractions for a shard, a group and a
+session, and twice the budget for revocations and refreshes. I guessed that admitting a refresh first was
+enough. It was not. `workloads/faults.toml` on five 2-core machines had an acknowledgement p50 of 10 s,
+and 16 of 40 revocations took 60 to 112 s. 256 MiB is about 60,000 small requests. A refresh was always
+admitted, and then waited behind them in the peer connection, the validation queue and the log. The load
+generator was saturated in that run too, so it does not isolate the cause. `workloads/overload.toml` does.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Smaller fixed budgets | Not tried. The right value is throughput times acceptable delay, which differs over tenfold between our machines |
+| Priority in every downstream queue | Not tried here. The Raft log and the apply loop are ordered, so they cannot have one |
+| A window for each shard and class, driven by latency | Chosen |
+
+A window halves when most requests of a 100 ms interval exceed their target (150 ms for messages, 400 ms
+for the rest), doubles when most take under a quarter of it, and otherwise grows by a sixteenth. Requests
+admitted before a decrease do not count, so one failover halves a window once. Messages and commits have
+separate windows because fast messages would hide a queue of commits.
+
+Refusing costs CPU as well, so the retry delay follows the ratio of refusals to admissions, up to 10 s. That
+made it matter that a sibling has priority from its first refresh. Priority used to arrive by push or lease
+grant, which the reply to Revoke can overtake. Now that reply grants it too.
+
+## Measurements
+
+`workloads/overload.toml`: three nodes together on one core, offered 6,000 messages and 2,500 commits a
+second, six revocations of 100 groups. One run each, on a shared and busy host.
+
+| | Byte budgets (b591fb1) | Windows (e1bffdd) |
+|---|---|---|
+| Report to acknowledgement | 1.2 to 13.6 s | 0.36 to 1.8 s |
+| Report to done | 3.6 to 40.2 s | 0.62 to 3.4 s |
+| Leaderships that node 1 acquired (about 8 at the start) | 35 | 9 |
+| Failed lease renewals on node 1 | 16 | 0 |
+| Messages a second | 3,514 | 1,758 |
+| Commits a second | 641 | 1,308 |
+
+The mix shifts towards commits, whose target is looser. Ordinary latency does not improve: an open-loop
+backlog now waits in the clients.
+
+In a model on a virtual clock (`TestOverloadKeepsSharedQueueShort`), three times the capacity is offered for
+10 s. The server stays fully busy, and its queue peaks at 0.62 s.
+
+## Known cost
+
+A cluster whose unloaded latency exceeds a target, such as one with 150 ms between replicas, stays at the
+minimum window of 16 requests for each gateway, shard and class.
+
+## Slow readers
+
+Refusing requests from a client that does not read was wrong too: a 2-byte request yields a 60-byte refusal,
+so each such connection could still queue 64 MiB. The gateway now stops reading instead, and the frame that it
+holds meanwhile stays charged to the input budget.

@@ -1,0 +1,38 @@
+# Subscriptions per group against routing by presence
+
+## Problem
+
+A group's leader must find the gateways with an online member, and each gateway its sessions.
+
+- **Per group.** A gateway subscribes once to each group of its devices. Routing is one lookup on each side.
+  The state is proportional to the memberships of online devices.
+- **By presence.** Every data node knows each online user's gateways. For each record, the leader lists the
+  members, looks each up, and sends each gateway the record and its recipients. There is no state per group.
+
+## Measurement
+
+`go test ./internal/gateway -run '^$' -bench Routing -benchtime 200000x -count 3`. Both routers run in one
+process, from the event to the gateways' session lists, with encoding and decoding. The per-group one uses the
+production index. The presence one is a prototype without the replication of presence. 50,000 users, 7.5 million
+memberships with the group sizes of `workloads/peak.toml`, 80,000 online devices on 16 gateways, Zipf 0.7. Both
+find 17.52 sessions per record. The host was heavily loaded, so compare the rows only with each other.
+
+| Router | µs per record, three runs | Bytes between nodes per record | Extra state per device |
+|---|---|---|---|
+| Per group | 9.8, 13.0, 13.9 | 2,269 | 9.6 KB |
+| Presence, all member lists in memory | 14.4, 15.3, 16.1 | 2,686 | none, but memory for all memberships |
+| Presence, member lists scanned from Pebble | 24.9, 27.8, 37.9 | 2,686 | none |
+
+## Decision
+
+Per group. The first presence variant needs memory in proportion to all memberships, which no process may have.
+The second costs twice the CPU, most of it on the shard's leader, where adding gateways does not help, and puts a
+storage scan behind every message. It also needs each connect and disconnect sent to every data node.
+
+The margin is smaller than I expected: under 1 µs per delivery, against a third of a WebSocket device's memory.
+What settles it is recovery. A gateway with subscriptions knows each group's head, so after a leader change or a lost
+push it compares heads by itself, and verifies users again only where a removal was missed. With presence it knows
+no heads, and every device would have to send all its cursors again.
+
+The leader's index began as a map from string to a slice of streams, 5.5 KB per device in the delivery benchmark.
+It is now a map of bit masks without pointers; see [push-transport.md](push-transport.md).
