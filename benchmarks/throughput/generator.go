@@ -69,6 +69,14 @@ func (g *generator) startSenders(ctx context.Context, target system) {
 	}
 }
 
+// resendMessage queues a message again. Its latency still counts from its scheduled time.
+func (g *generator) resendMessage(id uint64) {
+	g.mutex.Lock()
+	m := g.messages[id]
+	g.mutex.Unlock()
+	g.queues[int(m.group)%g.connectionCount] <- []message{m}
+}
+
 func (g *generator) recordAcknowledgement(id, sequence uint64) (group uint32) {
 	now := time.Since(g.start)
 	g.mutex.Lock()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -54,7 +55,7 @@ func (s *korvelSystem) openConnection(ctx context.Context, address string) error
 	return err
 }
 
-// receiveResponses treats any refusal of a message as a failure of the run.
+// receiveResponses resends a message that was shed. Any other refusal fails the run.
 func (c *korvelConnection) receiveResponses() error {
 	for {
 		frame, err := c.stream.Recv()
@@ -64,7 +65,9 @@ func (c *korvelConnection) receiveResponses() error {
 		for _, response := range frame.Responses {
 			if response.Id >= firstCallID {
 				c.system.responses[response.Id-firstCallID] <- response
-			} else if refusal := response.GetError(); refusal != nil {
+			} else if refusal := response.GetError(); refusal.GetCode() == korvelv1.Error_OVERLOADED {
+				time.AfterFunc(getRetryDelay(refusal), func() { c.system.load.resendMessage(response.Id - 1) })
+			} else if refusal != nil {
 				return refusal
 			} else {
 				sequence := response.GetSend().GetSequence()
@@ -72,6 +75,10 @@ func (c *korvelConnection) receiveResponses() error {
 			}
 		}
 	}
+}
+
+func getRetryDelay(refusal *korvelv1.Error) time.Duration {
+	return time.Duration(refusal.RetryAfterMs) * time.Millisecond
 }
 
 func (c *korvelConnection) sendRequests(requests ...*korvelv1.Request) error {
@@ -87,7 +94,10 @@ func (c *korvelConnection) callService(ctx context.Context, user int, request *k
 	}
 	select {
 	case response := <-c.system.responses[user]:
-		if refusal := response.GetError(); refusal != nil {
+		if refusal := response.GetError(); refusal.GetCode() == korvelv1.Error_OVERLOADED {
+			time.Sleep(getRetryDelay(refusal))
+			return c.callService(ctx, user, request)
+		} else if refusal != nil {
 			return nil, fmt.Errorf("%T: %w", request.Body, refusal)
 		}
 		return response, nil
