@@ -1,0 +1,31 @@
+# Checking promises from client histories
+
+## Problem
+P1-P7 must be checked from what clients saw, without the server's code. `headline.toml` has about 8 million
+deliveries, and `peak.toml` about 270 million on many machines whose clocks differ.
+
+## Options
+| Option | Result |
+|---|---|
+| One entry for each delivery | Not built. At an estimated 18 bytes each, 5 GB for the deliveries of `peak.toml` alone |
+| A linearizability search | Not built. Every write returns its sequence, so the order is known and needs no search |
+| Each distinct view of a log position once, runs of delivered sequences for each device, and the final log as reference | Chosen. Sequences rise within a run and each is a message of the log, so an equal count proves that none was skipped |
+
+Real-time order is used only within one worker. A record cannot precede the first transmission of itself or of any
+earlier record, which bounds its append time from below. That one bound serves P2, early done in P3, and pushes in P6.
+
+Verification runs after the measured phase. Probing at each done would add about 350,000 deliveries for each
+3,000-group user in the middle of other measurements. A late probe alone would miss an early done; the bound above
+finds it. [Planted bugs](planted-bugs.md) shows what the checker catches.
+
+## What was wrong at first
+Both appeared when several stolen devices sent malformed commits to shared groups.
+
+- "A sibling did not decrypt the probe", and different state digests. Another user's stolen device had locked the
+  sibling out after its own revocation was done, and the SDK resyncs lazily. Postponed resyncs now finish before the
+  probes. The checks are unchanged.
+- "The stolen state holds no epoch": the SDK had dropped a group's secrets before they were copied. The copy now
+  keeps that group's secrets from the end of set-up, so the check stays.
+
+Starting all postponed resyncs at once took 6 to over 25 s for 184 devices, because each needs an epoch of its own.
+They now run in sequence within a group.
