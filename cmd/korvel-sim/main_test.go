@@ -87,7 +87,7 @@ func TestWorkersShareAnExternalCluster(t *testing.T) {
 func TestRunRefusesInconsistentFlags(t *testing.T) {
 	for flags, expected := range map[string]string{
 		"--worker-index=1":       "less than --worker-count",
-		"--worker-count=2":       "needs --addresses",
+		"--worker-count=2":       "needs --profile",
 		"--report=absent/r.json": "absent",
 	} {
 		if err := runCommand(t.Context(), "run", tinyWorkload, flags); err == nil || !strings.Contains(err.Error(), expected) {
