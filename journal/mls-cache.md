@@ -34,3 +34,16 @@ Time for each further member, on one core of a shared and loaded AMD EPYC machin
   commit had just validated. Such a commit now stores its tree.
 - **It could hold a tree that loads from a device's store**, and so outlive the snapshot behind it. This
   was found by reading the code. Such trees now bypass the cache.
+
+## Memory of a simulator worker
+
+With the headline population cut to 700 users (105,499 memberships, no hot groups), a heap profile after
+set-up showed about a quarter of the live heap in cached commits: their messages and superseded trees.
+The cache now keeps a sixteenth as many commits as other entries. Three alternating runs gave a live
+heap of 551, 534 and 542 MB before, and 470, 479 and 417 MB after. Peak resident memory, 1.3-1.5 GB, did
+not change measurably.
+
+The "after" build also grew each device task's stack to 32 KB at its start, because stack growth was
+13-15% of the worker's CPU profile. That share fell to 4%, but set-up CPU time fell only from 102-112 s
+to 98-104 s. Set-up wall time was worse in each pair (52-74 s against 33-55 s), at a load average of
+60-100 that makes it unreliable. Each waiting task would also hold 32 KB. That change was not kept.

@@ -20,9 +20,15 @@ type Cache struct {
 	signatures *memoTable[struct{}]
 }
 
-// NewCache returns a cache that keeps about maxEntries results of each kind.
+// commitEntryWeight is the size of a cached commit relative to the other entries.
+// It retains its message and a superseded tree, and is needed only until the group's
+// members have processed it.
+const commitEntryWeight = 16
+
+// NewCache returns a cache that keeps about maxEntries trees, as many signatures,
+// and a sixteenth as many commits.
 func NewCache(maxEntries int) *Cache {
-	return &Cache{newMemoTable[*Tree](maxEntries), newMemoTable[*commitOutcome](maxEntries), newMemoTable[struct{}](maxEntries)}
+	return &Cache{newMemoTable[*Tree](maxEntries), newMemoTable[*commitOutcome](maxEntries / commitEntryWeight), newMemoTable[struct{}](maxEntries)}
 }
 
 // FindTree returns the validated tree of context, or nil. c may be nil.
