@@ -1,4 +1,4 @@
-# X25519 and Ed25519 with AVX-512 IFMA
+# Vectorised X25519 and Ed25519
 
 ## Problem
 
@@ -10,7 +10,7 @@ admission and the simulator's background devices.
 
 One core of a shared AMD EPYC (Zen 4) under heavy load from other processes, Go 1.26. Microseconds,
 range of three alternating runs. `go test -bench . ./mls/ciphersuite/...` repeats the rows of the
-code that remains, and `GODEBUG=cpu.avx512f=off` selects the fallback.
+code that remains, `GODEBUG=cpu.avx512f=off` selects AVX2, and `GODEBUG=cpu.avx2=off` the fallback.
 
 | Operation | Standard library | CIRCL | edwards25519 | IFMA |
 |---|---|---|---|---|
@@ -30,7 +30,22 @@ The gain of this change alone, in package `mls` with 100 members:
 | Process a commit, full tree | 230-330 | 119-144 |
 | Admit a commit, full tree | 230-342 | 104-105 |
 
-Phones and most laptops have no IFMA and get the fallback column.
+## AVX2
+
+The guess that recent servers all have IFMA was wrong: the next machine was a Zen 3, where none of
+the above applied and a batch cost 70-75 µs for each recipient. Two limbs of radix 2^25.5 are
+exactly one 51-bit limb, so four-lane AVX2 kernels can share the memory format, the table and the
+curve code. Same loaded Zen 4 and method, through package `ciphersuite`:
+
+| Operation | Fallback | AVX2 | IFMA |
+|---|---|---|---|
+| Encrypt to 64 recipients | 4,258-5,404 | 2,262-2,756 | 836-950 |
+| Derive 8 key pairs | 220-256 | 86-90 | 28-30 |
+| Sign | 31-43 | 17-23 | 13-16 |
+
+Four AVX2 ladders take about as long as two of CIRCL's, so one or two points, and therefore every
+decryption, stay with CIRCL. Verification stays with the standard library. ARM processors, and so
+phones, use the fallback for everything; they were not measured.
 
 ## Design
 
