@@ -56,7 +56,7 @@ func (e *editor) recordRevocation(row *accountpb.DeviceRow) {
 
 	state := e.editShardState()
 	state.LeaseCursor++
-	entry := &servicepb.RevokedDevice{User: e.user, DeviceKey: key, RevocationCount: e.RevocationCount}
+	entry := &servicepb.RevokedDevice{User: e.user, DeviceKey: key, RevocationCount: e.RevocationCount, AccountDeactivated: e.Deactivated}
 	e.store.Set(tableLeaseFeed.buildKey(encodeUint64(state.LeaseCursor)), encodeRow(entry))
 
 	e.appendRecord(&korvelv1.AccountRecord{Kind: korvelv1.AccountRecord_REVOCATION, Body: key})

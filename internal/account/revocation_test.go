@@ -73,6 +73,7 @@ func TestDeactivationIsPermanent(t *testing.T) {
 		f.requireSuccess(f.applyCommand("", &accountpb.Command{Body: &accountpb.Command_Deactivate{Deactivate: &accountpb.Deactivate{}}}))
 	}
 	f.requireCode(f.enrolDevice("new", &accountpb.Enrol{Recover: true, SignInRevocationCount: 3, Creation: f.buildTransition(3, "new")}), korvelv1.Error_ACCOUNT_DEACTIVATED)
+	requireEqual(t, "account_deactivated in a grant", BuildLeaseGrant(f.store, &servicepb.LeaseRequest{}).Revoked[0].AccountDeactivated, true)
 	f.requireCode(f.prepareJoins(buildJoin(1, 0, "", 3)), korvelv1.Error_STALE_CREDENTIAL)
 	f.confirmLeases()
 	requireEqual(t, "pending users", len(FindUsers(f.store, &korvelv1.FindUsersRequest{PendingOnly: true})), 1)
