@@ -39,12 +39,14 @@ type account struct {
 	pushMutex sync.Mutex
 	pushes    []*korvelv1.AccountUpdate
 
-	// mutex guards the remaining fields. inner, pending and credential are decoded from stored.
-	mutex      sync.Mutex
-	stored     *storepb.Account
-	inner      *virtualclient.InnerGroup
-	pending    *virtualclient.Transition
-	credential *credential.Credential
+	// mutex guards the remaining fields. inner and credential are decoded from stored.
+	mutex  sync.Mutex
+	stored *storepb.Account
+	inner  *virtualclient.InnerGroup
+	// pending holds the own inner commits whose outcome is not applied, by store key.
+	pending      map[string]*virtualclient.Transition
+	pendingWrite *writeBatch
+	credential   *credential.Credential
 	// ranges is never stored (I7).
 	ranges           []*korvelv1.GenerationRange
 	reservationCount int
@@ -72,6 +74,7 @@ func (a *account) update(change func() error) error {
 
 // save queues the keyring's changes, and then changes together with the account's cursors.
 func (a *account) save(changes []store.Change) {
+	changes = append(changes, a.dropObsoletePending()...)
 	if d := a.device; d.writer != nil {
 		d.saveKeyring()
 		d.writer.enqueue(append(changes, encodeChange(accountKey, a.stored)))

@@ -3,7 +3,6 @@ package device_test
 import (
 	"testing"
 
-	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/fixture"
 )
 
@@ -11,8 +10,7 @@ func TestClonesConvergeAfterEachCommit(t *testing.T) {
 	h := newHarness(t)
 	laptop, member := h.enrolUser(), h.enrolUser()
 	phone, tablet := h.linkDevice(laptop), h.linkDevice(laptop)
-	group, backup := h.createGroup(phone, member), store.NewMemory()
-	h.requireNoError(store.Copy(backup, phone.Config.Store))
+	group, backup := h.createGroup(phone, member), h.copyStore(phone.Config.Store)
 	h.requireSuccess(phone.UpdateLeaf(h.ctx, group))
 	clone := h.startDevice(openDevice, phone.User(), withStore(backup))
 	h.requireSuccess(clone.Revoke(h.ctx, laptop.ID()))

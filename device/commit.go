@@ -14,7 +14,7 @@ import (
 )
 
 // maxConflictDelay bounds the backoff between attempts that lose epoch races.
-const maxConflictDelay = 200 * time.Millisecond
+const maxConflictDelay = 4 * time.Second
 
 // errStateChanged reports that the group has changed since the attempt was planned.
 var errStateChanged = errors.New("device: the attempt must be planned again")

@@ -3,13 +3,17 @@ package device
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
-const maxParallelCalls = 128
+const (
+	maxParallelCalls = 128
+	slotTimeout      = 3 * time.Second
+)
 
 // signal wakes every goroutine that waits for a change. The zero value allocates nothing.
 type signal struct {
@@ -111,45 +115,77 @@ func withPriority(ctx context.Context, level priority) context.Context {
 type cpuLimiter struct {
 	mutex     sync.Mutex
 	freeSlots int
-	waiters   [priorityCount][]chan struct{}
+	jobs      [priorityCount][]func()
 }
 
 // run calls work in a slot, at the priority of ctx. The caller must hold no state mutex, and work
 // must not wait for the network.
-func (l *cpuLimiter) run(ctx context.Context, work func() error) error {
-	level, _ := ctx.Value(priorityKey{}).(priority)
-	l.acquire(level)
-	defer l.release()
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return work()
-}
-
-func (l *cpuLimiter) acquire(level priority) {
+func (l *cpuLimiter) run(ctx context.Context, work func() error) (err error) {
 	l.mutex.Lock()
 	if l.freeSlots > 0 {
 		l.freeSlots--
 		l.mutex.Unlock()
-		return
+		err = work()
+		if job := l.takeJob(); job != nil {
+			go l.runJobs(job)
+		}
+		return err
 	}
-	granted := make(chan struct{})
-	l.waiters[level] = append(l.waiters[level], granted)
+	// Queued work runs on the slot's goroutine, so thousands of waiting callers keep small stacks.
+	level, _ := ctx.Value(priorityKey{}).(priority)
+	result := make(chan error, 1)
+	l.jobs[level] = append(l.jobs[level], func() {
+		if ctx.Err() != nil {
+			result <- context.Cause(ctx)
+		} else {
+			result <- work()
+		}
+	})
 	l.mutex.Unlock()
-	<-granted
+	return <-result
 }
 
-func (l *cpuLimiter) release() {
+func (l *cpuLimiter) runJobs(job func()) {
+	for ; job != nil; job = l.takeJob() {
+		job()
+		// The caller sends its result now, instead of after this goroutine's time slice.
+		runtime.Gosched()
+	}
+}
+
+// takeJob returns the next queued job, or frees the caller's slot and returns nil.
+func (l *cpuLimiter) takeJob() func() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for level := priorityCount - 1; level >= 0; level-- {
-		if queue := l.waiters[level]; len(queue) > 0 {
-			close(queue[0])
-			l.waiters[level] = queue[1:]
-			return
+		if queue := l.jobs[level]; len(queue) > 0 {
+			job := queue[0]
+			queue[0], l.jobs[level] = nil, queue[1:]
+			return job
 		}
 	}
 	l.freeSlots++
+	return nil
+}
+
+// requestWindow bounds concurrent downloads to its capacity.
+type requestWindow chan struct{}
+
+// run calls work in a slot, after wait has returned. It frees the slot after slotTimeout even if work
+// continues, so that requests to an unavailable shard do not block the others.
+func (w requestWindow) run(ctx context.Context, wait, work func(context.Context) error) error {
+	select {
+	case w <- struct{}{}:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	release := sync.OnceFunc(func() { <-w })
+	defer release()
+	if err := wait(ctx); err != nil {
+		return err
+	}
+	defer time.AfterFunc(slotTimeout, release).Stop()
+	return work(ctx)
 }
 
 func waitForChannel[T any](ctx context.Context, channel <-chan T) error {

@@ -125,6 +125,8 @@ func NewShared(cacheEntries int) *Shared {
 	s.storedConfig, s.volatileConfig = new(config), new(config)
 	if cacheEntries > 0 {
 		s.volatileConfig.Cache = mls.NewCache(cacheEntries)
+		// Most receivers of a commit hold a slot only to wait for the one that verifies it.
+		s.limiter.freeSlots *= 16
 		s.parsedCommits = make([]atomic.Pointer[parsedCommit], parsedCommitCount)
 	}
 	return s

@@ -18,8 +18,9 @@ const (
 	maxRetryDelay         = 5 * time.Second
 	subscribeBatchSize    = 1024
 	maxBackgroundRequests = 64
-	// backgroundSlotTimeout frees the slot of a request to an unavailable shard.
-	backgroundSlotTimeout = 3 * time.Second
+	// maxRefreshDownloads keeps the link busy without queueing seconds of replies, behind which the
+	// groups' reservations would expire.
+	maxRefreshDownloads = 384
 	// headsTimeout bounds how long a refresh waits to learn the groups' heads after connecting.
 	headsTimeout = 500 * time.Millisecond
 )
@@ -34,7 +35,7 @@ type connection struct {
 	headsKnown, accountKnown         chan struct{}
 	markHeadsKnown, markAccountKnown func()
 	maintenanceTimer                 *time.Timer
-	backgroundSlots                  chan struct{}
+	backgroundWindow, refreshWindow  requestWindow
 
 	// mutex orders spawn before the Wait that follows close.
 	mutex      sync.RWMutex
@@ -69,7 +70,7 @@ func (d *Device) Connect() {
 	if d.connection.Load() != nil || d.Err() != nil {
 		return
 	}
-	c := &connection{backgroundSlots: make(chan struct{}, maxBackgroundRequests)}
+	c := &connection{backgroundWindow: make(requestWindow, maxBackgroundRequests), refreshWindow: make(requestWindow, maxRefreshDownloads)}
 	c.headsKnown, c.markHeadsKnown = newLatch()
 	c.accountKnown, c.markAccountKnown = newLatch()
 	c.maintenanceTimer = time.AfterFunc(math.MaxInt64, func() { d.scheduleTask(&d.maintenanceTask, d.runMaintenance) })
@@ -228,16 +229,8 @@ func (d *Device) runDeferred(ctx context.Context, work func(context.Context) err
 	if err != nil {
 		return err
 	}
-	select {
-	case c.backgroundSlots <- struct{}{}:
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	wait := func(ctx context.Context) error {
+		return errors.Join(waitForChannel(ctx, c.accountKnown), d.refresher.waitUntilIdle(ctx), d.writer.waitForCapacity(ctx))
 	}
-	release := sync.OnceFunc(func() { <-c.backgroundSlots })
-	defer release()
-	if err := errors.Join(waitForChannel(ctx, c.accountKnown), d.refresher.waitUntilIdle(ctx), d.writer.waitForCapacity(ctx)); err != nil {
-		return err
-	}
-	defer time.AfterFunc(backgroundSlotTimeout, release).Stop()
-	return work(ctx)
+	return c.backgroundWindow.run(ctx, wait, work)
 }

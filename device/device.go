@@ -57,7 +57,7 @@ func newDevice(config Config, stored *storepb.Account) *Device {
 		d.mlsConfig, d.writer = config.Shared.storedConfig, &writer{store: config.Store, fail: d.stop}
 	}
 	d.keyring = virtualclient.NewKeyring(d.mlsConfig)
-	d.account = &account{device: d, stored: stored}
+	d.account = &account{device: d, stored: stored, pending: map[string]*virtualclient.Transition{}}
 	return d
 }
 
@@ -124,13 +124,8 @@ func (a *account) load() (err error) {
 	if a.credential, err = credential.Parse(a.stored.Credential); err != nil {
 		return err
 	}
-	if len(a.stored.PendingTransition) > 0 {
-		if a.pending, err = virtualclient.ParseTransition(a.stored.PendingTransition); err != nil {
-			return err
-		}
-	}
 	loadEpoch := func(_ string, value []byte) error { return a.device.keyring.Load(value) }
-	return cmp.Or(a.trustIssuers(), a.device.config.Store.Scan(keyringPrefix, loadEpoch))
+	return cmp.Or(a.trustIssuers(), a.device.config.Store.Scan(keyringPrefix, loadEpoch), a.device.config.Store.Scan(pendingPrefix, a.loadPending))
 }
 
 func (d *Device) loadGroups() error {

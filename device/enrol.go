@@ -30,7 +30,7 @@ func foundInnerGroup(ctx context.Context, config Config, isRecovery bool) (*Devi
 		return nil, err
 	}
 	if err = d.submitEnrolment(ctx, isRecovery); err == nil {
-		err = d.fillPool(ctx)
+		err = errors.Join(d.fillPool(ctx), d.writer.flush(ctx))
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -140,7 +140,7 @@ func (a *account) prepareCreation() (creation *virtualclient.Transition, err err
 		if len(a.stored.PendingTransition) > 0 {
 			creation, err = virtualclient.ParseTransition(a.stored.PendingTransition)
 		} else if creation, err = virtualclient.CreateInnerGroup(generateRandomBytes(korvelv1.GroupIDBytes), a.device.key); err == nil {
-			err = a.setPending(creation)
+			a.stored.PendingTransition, err = creation.Marshal()
 		}
 		return err
 	})

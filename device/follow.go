@@ -155,7 +155,7 @@ func (g *group) ensureCurrent(ctx context.Context) error {
 				return &missingLeafError{g.device.User(), g.id}
 			}
 		}
-		if err := sleep(ctx, computeBackoff(attemptCount, maxResyncDelay)); err != nil {
+		if err := sleep(ctx, computeBackoff(attemptCount, maxConflictDelay)); err != nil {
 			return err
 		}
 		if _, err := g.attemptResync(ctx); err != nil {

@@ -113,6 +113,13 @@ func withStore(source store.Store) option {
 	return func(config *device.Config) { config.Store = source }
 }
 
+func (h *harness) copyStore(source store.Store) store.Store {
+	h.Helper()
+	destination := store.NewMemory()
+	h.requireNoError(store.Copy(destination, source))
+	return destination
+}
+
 // createGroup returns a group that creator and members have joined.
 func (h *harness) createGroup(creator *fixture.Device, members ...*fixture.Device) device.GroupID {
 	h.Helper()

@@ -48,8 +48,8 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 
 func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 	id, previousCount := c.device.ID(), c.credential.RevocationCount
-	if c.pending != nil && c.pending.Commit != nil && bytes.Equal(c.pending.Commit.Marshal(), record.Body) {
-		err := c.adoptTransition(c.pending, record)
+	if pending := c.pending[formatPendingKey(record.Body)]; pending != nil {
+		err := c.adoptTransition(pending, record)
 		if c.credential.RevocationCount > previousCount {
 			c.ownRemovalCount = c.credential.RevocationCount
 		}
@@ -105,7 +105,8 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 	// The service certifies what the committer claims. A false claim must not stop the log, or a
 	// thief could block its own revocation.
 	issued, err := d.verifyEpochCredential(epoch, record.Credential)
-	if isTransient(err) || err != nil && (a.credential == nil || transition == a.pending) && len(record.Credential) > 0 {
+	isOwn := a.credential == nil || bytes.Equal(record.DeviceKey, d.getPublicKey())
+	if isTransient(err) || err != nil && isOwn && len(record.Credential) > 0 {
 		return err
 	}
 	if d.writer != nil {
@@ -115,7 +116,7 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 		}
 		a.stored.InnerGroup = encoded
 	}
-	a.inner, a.pending = transition.Inner, nil
+	a.inner = transition.Inner
 	a.stored.PendingTransition, a.stored.InnerIsLost, a.stored.IsDisplaced = nil, false, false
 	a.trimRevokedKeys()
 	if epoch != nil {
@@ -226,18 +227,9 @@ func (a *account) prepareInnerCommit(change virtualclient.InnerChange) (request 
 			return err
 		}
 		request = buildInnerCommitRequest(transition)
-		return a.setPending(transition)
+		return a.addPending(transition)
 	})
 	return request, err
-}
-
-func (a *account) setPending(transition *virtualclient.Transition) (err error) {
-	a.pending = new(*transition)
-	a.pending.Welcome = nil
-	if a.device.writer != nil {
-		a.stored.PendingTransition, err = a.pending.Marshal()
-	}
-	return err
 }
 
 func buildCredentialRequest(epoch *virtualclient.Epoch) *korvelv1.CredentialRequest {
@@ -272,8 +264,7 @@ func (a *account) attemptInnerCommit(ctx context.Context, change virtualclient.I
 
 // submitInnerCommit sends the pending commit and applies the account's log past the outcome.
 func (a *account) submitInnerCommit(ctx context.Context, request *korvelv1.InnerCommitRequest) (isAccepted bool, err error) {
-	// An inner commit uses fresh randomness, so it must be durable before it is sent.
-	if err := a.device.writer.flush(ctx); err != nil {
+	if err := a.waitForPending(ctx); err != nil {
 		return false, err
 	}
 	response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_InnerCommit{InnerCommit: request}})
@@ -287,7 +278,7 @@ func (a *account) submitInnerCommit(ctx context.Context, request *korvelv1.Inner
 			return true, err
 		}
 	}
-	if readLocked(a, func() bool { return a.pending != nil }) {
+	if readLocked(a, func() bool { return a.pending[formatPendingKey(request.Commit)] != nil }) {
 		return true, a.sync(ctx)
 	}
 	return true, nil

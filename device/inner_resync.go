@@ -93,7 +93,7 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 			}
 		}
 		a.stored.OwesEpochs = false
-		return a.setPending(transition)
+		return a.addPending(transition)
 	})
 	if err != nil {
 		return err

@@ -146,7 +146,7 @@ func (g *group) refreshLeaf(ctx context.Context) error {
 	var result attemptResult
 	d.retry(ctx, func(ctx context.Context) (err error) {
 		for err == nil && d.refresher.isDue(g.getView()) {
-			if result, err = g.attemptRefresh(attemptCtx, result, failureCount < maxCommitFailures); result.conflict != nil {
+			if result, err = g.admitRefresh(attemptCtx, result, failureCount < maxCommitFailures); result.conflict != nil {
 				attemptCtx = transport.WithPriority(withPriority(ctx, priorityRetry))
 			}
 		}
@@ -166,10 +166,27 @@ func (g *group) refreshLeaf(ctx context.Context) error {
 	return nil
 }
 
+// admitRefresh calls attemptRefresh, in the download window if this is a first attempt that downloads.
+func (g *group) admitRefresh(ctx context.Context, previous attemptResult, usesState bool) (result attemptResult, err error) {
+	attempt := func(ctx context.Context) (err error) {
+		result, err = g.attemptRefresh(ctx, previous, usesState)
+		return err
+	}
+	c, view := g.device.connection.Load(), g.getView()
+	if c == nil || previous.conflict != nil || view.status == statusActive && g.getQueuedSequence() >= view.head {
+		err = attempt(ctx)
+	} else {
+		err = c.refreshWindow.run(ctx, context.Cause, attempt)
+	}
+	return result, err
+}
+
 // attemptRefresh makes one attempt in the cheapest way, whose cost does not depend on the backlog.
 func (g *group) attemptRefresh(ctx context.Context, previous attemptResult, usesState bool) (attemptResult, error) {
 	view := g.getView()
-	if usesState && view.status != statusLost && view.needsJoin() {
+	if !g.device.refresher.isDue(view) {
+		return attemptResult{}, nil
+	} else if usesState && view.status != statusLost && view.needsJoin() {
 		return attemptResult{}, g.join(ctx)
 	} else if !usesState || view.status != statusActive {
 		return g.attemptResync(ctx)

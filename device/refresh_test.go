@@ -2,11 +2,14 @@ package device_test
 
 import (
 	"context"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/fixture"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -92,4 +95,55 @@ func TestSiblingRefreshesItsShareWithoutTakeover(t *testing.T) {
 	phone = h.reopenDevice(phone, phone.Config.Store)
 	h.requireSuccess(phone.WatchRevocation(h.ctx, laptop.ID(), nil))
 	h.requireSuccess(fixture.VerifyAgreement(h.ctx, phone, tablet))
+}
+
+// blockingStore blocks writes while mutex is locked, except those of inner commits if exempted.
+type blockingStore struct {
+	store.Store
+	mutex               sync.Mutex
+	exemptsInnerCommits bool
+}
+
+func (s *blockingStore) Write(changes []store.Change) error {
+	if !s.exemptsInnerCommits || len(changes) > 1 || !strings.HasPrefix(changes[0].Key, "pending/") {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+	}
+	return s.Store.Write(changes)
+}
+
+func TestReportDoesNotWaitForTheDisk(t *testing.T) {
+	h := newHarness(t)
+	laptop, disk := h.enrolUser(), &blockingStore{Store: store.NewMemory()}
+	h.createGroup(laptop, h.enrolUser())
+	phone := h.linkDevice(laptop, withStore(disk))
+	disk.mutex.Lock()
+	_, err := phone.Revoke(h.ctx, laptop.ID())
+	disk.mutex.Unlock()
+	h.requireNoError(err)
+	h.requireSuccess(phone.WatchRevocation(h.ctx, laptop.ID(), nil))
+}
+
+func TestCrashWithOnlyInnerCommitsStoredLosesNothing(t *testing.T) {
+	h := newHarness(t)
+	laptop, member := h.enrolUser(), h.enrolUser()
+	group, tablet := h.createGroup(laptop, member), h.linkDevice(laptop)
+	disk := &blockingStore{Store: store.NewMemory(), exemptsInnerCommits: true}
+	phone := h.linkDevice(laptop, withStore(disk))
+	h.requireNoError(tablet.Close())
+	disk.mutex.Lock()
+	unlock := sync.OnceFunc(disk.mutex.Unlock)
+	defer unlock()
+	for _, stolen := range []*fixture.Device{laptop, tablet} {
+		h.revokeDevice(phone, stolen)
+		h.requireSuccess(member.Send(h.ctx, group, nil))
+	}
+	crashed := h.copyStore(disk)
+	unlock()
+	phone = h.reopenDevice(phone, crashed)
+	for _, expected := range []device.EventKind{device.EventJoined, device.EventMessage, device.EventMessage} {
+		if event, err := phone.Receive(h.ctx); err != nil || event.Kind != expected {
+			t.Fatalf("received %+v and error %v, expected kind %s", event, err, expected)
+		}
+	}
 }

@@ -12,9 +12,6 @@ import (
 	"korvel.example/korvel/virtualclient"
 )
 
-// maxResyncDelay bounds the backoff between resyncs, of which one per epoch succeeds.
-const maxResyncDelay = 2 * time.Second
-
 // attemptResync submits one external commit that replaces the user's leaf, or adds it after an
 // eviction. It needs only a pruned tree, and does not adopt the result: the device reaches the new
 // epoch by replaying the log or by joining, and both validate the whole tree first.
@@ -93,7 +90,7 @@ func (d *Device) ResyncGroup(ctx context.Context, id GroupID) error {
 			return err
 		} else if result.accepted.Sequence != 0 {
 			return g.ensureCurrent(ctx)
-		} else if err := sleep(ctx, computeBackoff(attemptCount, maxResyncDelay)); err != nil {
+		} else if err := sleep(ctx, computeBackoff(attemptCount, maxConflictDelay)); err != nil {
 			return err
 		}
 	}

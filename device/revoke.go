@@ -14,9 +14,9 @@ import (
 const (
 	// statusPollInterval is how long WatchRevocation waits for a push before it asks the service.
 	statusPollInterval = 500 * time.Millisecond
-	// innerRemoveTimeout is how long a report waits for another account operation. It then goes
-	// without the inner Remove, because the lockout must not wait.
-	innerRemoveTimeout = 100 * time.Millisecond
+	// innerRemoveTimeout is how long a report waits for the disk or another account operation. It
+	// then goes without the inner Remove, because the lockout must not wait.
+	innerRemoveTimeout = 150 * time.Millisecond
 )
 
 // ListDevices returns the user's linking, active and revoked devices.
@@ -60,13 +60,15 @@ func (d *Device) revokeSelf(ctx context.Context) (*korvelv1.RevocationStatus, er
 // submitRevocation sends request with the inner Remove, so that one round trip yields the new
 // credential and the generations for the refresh. If the Remove loses, maintainInnerGroup repeats it.
 func (a *account) submitRevocation(ctx context.Context, request *korvelv1.RevokeRequest) (err error) {
-	lockCtx, cancel := context.WithTimeout(ctx, innerRemoveTimeout)
+	removeCtx, cancel := context.WithTimeout(ctx, innerRemoveTimeout)
 	defer cancel()
-	if a.operationMutex.lock(lockCtx) == nil {
+	if a.operationMutex.lock(removeCtx) == nil {
 		defer a.operationMutex.unlock()
 		request.InnerCommit, err = a.prepareInnerCommit(virtualclient.InnerChange{Remove: []ed25519.PublicKey{request.DeviceKey}})
-		if err := errors.Join(err, a.device.writer.flush(ctx)); err != nil {
+		if err != nil {
 			return err
+		} else if a.waitForPending(removeCtx) != nil {
+			request.InnerCommit = nil
 		}
 	}
 	request.Sync = a.buildSyncRequest()

@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
+	"time"
 
 	"korvel.example/korvel/device/store"
 )
@@ -14,6 +17,7 @@ const (
 	storeFormatVersion = 1
 
 	accountKey       = "account"
+	pendingPrefix    = "pending/"
 	keyringPrefix    = "keyring/"
 	membershipPrefix = "membership/"
 	progressPrefix   = "progress/"
@@ -23,8 +27,15 @@ const (
 	inboxPrefix      = "inbox/"
 )
 
-// maxQueuedBytes is the size of the write queue at which background downloads pause.
-const maxQueuedBytes = 16 << 20
+const (
+	// maxQueuedBytes is the size at which a batch is written at once and background downloads pause.
+	maxQueuedBytes = 16 << 20
+	// A batch that nobody waits for collects changes for writeDelayFactor times the duration of the
+	// previous write, which bounds the device's share of the disk's time.
+	writeDelayFactor = 10
+	minWriteDelay    = 200 * time.Millisecond
+	maxWriteDelay    = 5 * time.Second
+)
 
 // writer writes changes behind their callers, in order. The changes of one enqueue call are in one
 // store transaction, so the store always holds a consistent earlier state, from which the logs can
@@ -38,13 +49,25 @@ type writer struct {
 	// open collects changes while writing is in the store.
 	open, writing *writeBatch
 	err           error
+	// isRunning reports that writeBatches runs. Only it uses delay.
+	isRunning    bool
+	delay        time.Duration
+	directWrites sync.WaitGroup
 }
 
 type writeBatch struct {
 	values    map[string][]byte
 	byteCount int
-	done      chan struct{}
-	err       error
+	// urgent is closed when somebody waits for done.
+	urgent, done chan struct{}
+	markUrgent   func()
+	err          error
+}
+
+func newWriteBatch() *writeBatch {
+	b := &writeBatch{values: map[string][]byte{}, done: make(chan struct{})}
+	b.urgent, b.markUrgent = newLatch()
+	return b
 }
 
 // wait blocks until b is durable. A nil batch is.
@@ -52,6 +75,7 @@ func (b *writeBatch) wait(ctx context.Context) error {
 	if b == nil {
 		return nil
 	}
+	b.markUrgent()
 	if err := waitForChannel(ctx, b.done); err != nil {
 		return err
 	}
@@ -62,16 +86,37 @@ func (w *writer) enqueue(changes []store.Change) *writeBatch {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.open == nil {
-		w.open = &writeBatch{values: map[string][]byte{}, done: make(chan struct{})}
-		if w.writing == nil {
-			go w.writeBatches()
-		}
+		w.open = newWriteBatch()
+	}
+	if !w.isRunning {
+		w.isRunning = true
+		go w.writeBatches()
 	}
 	for _, change := range changes {
+		w.open.byteCount += len(change.Value) - len(w.open.values[change.Key])
 		w.open.values[change.Key] = change.Value
-		w.open.byteCount += len(change.Value)
+	}
+	if w.open.byteCount > maxQueuedBytes {
+		w.open.markUrgent()
 	}
 	return w.open
+}
+
+// writeAhead starts writing change ahead of the queue. It must be valid with any earlier state.
+func (w *writer) writeAhead(change store.Change) *writeBatch {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	batch := newWriteBatch()
+	batch.values[change.Key] = change.Value
+	if batch.err = w.err; batch.err != nil {
+		close(batch.done)
+		return batch
+	}
+	w.directWrites.Go(func() {
+		defer close(batch.done)
+		batch.err = w.writeBatch(batch)
+	})
+	return batch
 }
 
 func (w *writer) writeBatches() {
@@ -79,6 +124,13 @@ func (w *writer) writeBatches() {
 	defer w.mutex.Unlock()
 	for w.open != nil {
 		batch := w.open
+		w.mutex.Unlock()
+		select {
+		case <-batch.urgent:
+		case <-time.After(min(max(w.delay, minWriteDelay), maxWriteDelay)):
+		}
+		start := time.Now()
+		w.mutex.Lock()
 		w.open, w.writing = nil, batch
 		if w.err == nil {
 			w.mutex.Unlock()
@@ -88,13 +140,15 @@ func (w *writer) writeBatches() {
 		}
 		w.writing, batch.values, batch.err = nil, nil, w.err
 		close(batch.done)
+		w.delay = writeDelayFactor * time.Since(start)
 	}
+	w.isRunning = false
 }
 
 func (w *writer) writeBatch(batch *writeBatch) error {
 	changes := make([]store.Change, 0, len(batch.values))
-	for key, value := range batch.values {
-		changes = append(changes, store.Change{Key: key, Value: value})
+	for _, key := range slices.Sorted(maps.Keys(batch.values)) {
+		changes = append(changes, store.Change{Key: key, Value: batch.values[key]})
 	}
 	err := w.store.Write(changes)
 	if err != nil {
@@ -118,6 +172,7 @@ func (w *writer) flush(ctx context.Context) error {
 // close flushes, and then refuses all use of the store.
 func (w *writer) close() error {
 	err := w.flush(context.Background())
+	defer w.directWrites.Wait()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.err = cmp.Or(w.err, ErrClosed)

@@ -38,7 +38,7 @@ type Account struct {
 	Credential []byte `protobuf:"bytes,10,opt,name=credential,proto3" json:"credential,omitempty"`
 	// Empty until enrolment or linking completes.
 	InnerGroup []byte `protobuf:"bytes,11,opt,name=inner_group,json=innerGroup,proto3" json:"inner_group,omitempty"`
-	// An inner commit or creation that was stored before it was sent.
+	// The creation of the inner group, stored before it is sent.
 	PendingTransition []byte `protobuf:"bytes,12,opt,name=pending_transition,json=pendingTransition,proto3" json:"pending_transition,omitempty"`
 	JoinRequest       []byte `protobuf:"bytes,13,opt,name=join_request,json=joinRequest,proto3" json:"join_request,omitempty"`
 	// The revoked devices that may still have an inner leaf.
