@@ -25,6 +25,7 @@ type Machine struct {
 	counters *grouppb.Counters
 	// keyBuffer and valueBuffer are reused for each record, since the store copies.
 	keyBuffer, valueBuffer []byte
+	transaction            transaction
 }
 
 // NewMachine returns a state machine whose cache holds at most about cacheBytes.
@@ -65,18 +66,6 @@ type Effects struct {
 	HasMore bool
 }
 
-// BuildEvent returns the records that the command appended, or nil if there are none.
-func (r *Result) BuildEvent() *servicepb.GroupEvent {
-	if r.message != nil {
-		record, _ := parseRecord(r.message) // Apply has parsed it.
-		return &servicepb.GroupEvent{GroupId: r.GroupID[:], Records: []*korvelv1.Record{record.buildRecord(r.Sequence)}}
-	}
-	if r.Effects == nil || len(r.Records) == 0 {
-		return nil
-	}
-	return &servicepb.GroupEvent{GroupId: r.GroupID[:], Records: r.Records, RemovedUsers: r.RemovedUsers}
-}
-
 // EncodeCommand returns the log entry of command.
 func EncodeCommand(command *grouppb.Command) ([]byte, error) {
 	encoded := make([]byte, 1+command.SizeVT())
@@ -96,7 +85,8 @@ type transaction struct {
 // Apply implements shard.StateMachine. It returns a *Result. It panics on a command or row that
 // it cannot read, because skipping one would make this replica diverge from the others.
 func (m *Machine) Apply(store shard.Store, command []byte) any {
-	t := transaction{View: View{reader: store, groups: m.groups}, machine: m, store: store, result: &Result{}}
+	t := &m.transaction
+	*t = transaction{View: View{reader: store, groups: m.groups}, machine: m, store: store, result: &Result{}}
 	if len(command) > messageHeaderBytes && command[0] == messageCommandFormat {
 		t.result.Err = t.applyMessage(command)
 	} else if len(command) > 0 && command[0] == protobufCommandFormat {

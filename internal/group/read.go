@@ -53,7 +53,7 @@ func (v *View) copyRecords(id ID, first, last uint64, maxBytes, minCount int) (r
 			return false
 		}
 		record := v.parseRecord(bytes.Clone(encoded))
-		records = append(records, record.buildRecord(sequence))
+		records = append(records, record.fillRecord(&korvelv1.Record{}, sequence))
 		return true
 	})
 	return records

@@ -54,8 +54,8 @@ func (r *storedRecord) computeFingerprint() uint32 {
 	return uint32(xxhash.Sum64(r.generationID) + xxhash.Sum64(r.user))
 }
 
-func (r *storedRecord) buildRecord(sequence uint64) *korvelv1.Record {
-	record := &korvelv1.Record{Sequence: sequence, Kind: r.kind, Epoch: r.epoch, User: string(r.user), Body: r.body}
+func (r *storedRecord) fillRecord(record *korvelv1.Record, sequence uint64) *korvelv1.Record {
+	*record = korvelv1.Record{Sequence: sequence, Kind: r.kind, Epoch: r.epoch, User: string(r.user), Body: r.body}
 	var proposal []byte
 	for input := cryptobyte.String(r.proposals); !input.Empty() && wire.ReadVector(&input, &proposal); {
 		record.Proposals = append(record.Proposals, proposal)

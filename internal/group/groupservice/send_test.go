@@ -2,9 +2,14 @@ package groupservice
 
 import (
 	"bytes"
+	"context"
 	"testing"
 	"testing/synctest"
 
+	"korvel.example/korvel/internal/group"
+	"korvel.example/korvel/internal/group/grouptest"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -79,6 +84,7 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 		f.commitProposals(sender, removed.BuildRemove())
 		f.requireError(removed, sender.BuildMessage("relayed"), korvelv1.Error_NOT_MEMBER)
 		f.requireError(f.authority.NewMember("outsider"), sender.BuildMessage("relayed"), korvelv1.Error_NOT_MEMBER)
+		f.requireError(sender, &korvelv1.SendRequest{}, korvelv1.Error_INVALID_ARGUMENT) // It reuses the previous buffer.
 		f.requireError(sender, &korvelv1.SendRequest{Message: []byte("garbage")}, korvelv1.Error_INVALID_ARGUMENT)
 		f.requireError(sender, &korvelv1.SendRequest{Message: sender.BuildCommit(nil).Commit}, korvelv1.Error_INVALID_ARGUMENT)
 		f.requireError(sender, &korvelv1.SendRequest{Message: sender.BuildMessage("").Message, AfterSequence: 1<<64 - 1}, korvelv1.Error_INVALID_ARGUMENT)
@@ -87,4 +93,29 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 			f.Fatalf("head is %d, expected %d", head, sender.Cursor)
 		}
 	})
+}
+
+// acceptingReplica acknowledges every command without storing it.
+type acceptingReplica struct {
+	shard.Replica
+	result *group.Result
+}
+
+func (r acceptingReplica) ProposeAsync(_ context.Context, _ []byte, callback func(any, error)) {
+	callback(r.result, nil)
+}
+
+// BenchmarkServeSend measures the leader's work for one message, outside replication and Apply.
+func BenchmarkServeSend(b *testing.B) {
+	id, sender := group.ID{1}, grouptest.NewAuthority().NewMember("user@example.com")
+	sender.BuildCreation(id)
+	input := &servicepb.DeviceRequest{
+		Caller:  &servicepb.Caller{User: sender.User, DeviceKey: make([]byte, 32)},
+		Request: wrapRequest(id, sender.BuildMessage(string(make([]byte, 250)))),
+	}
+	s := &service{replica: acceptingReplica{result: &group.Result{Sequence: 2}}}
+	request := shard.Request{Method: servicepb.MethodDeviceRequest, Payload: grouptest.Must(input.MarshalVT()), Reply: func([]byte, error) {}}
+	for b.ReportAllocs(); b.Loop(); {
+		s.HandleRequest(request)
+	}
 }

@@ -30,7 +30,7 @@ type Config struct {
 	IssuerKeys group.CredentialVerifier
 	// SenderKey signs the service's Remove proposals. It must be the same on every node.
 	SenderKey ed25519.PrivateKey
-	// Publish receives new records on the leader, in log order. It must not block.
+	// Publish receives new records on the leader, in log order. It must not block or retain them.
 	Publish func(shard.ID, []*servicepb.GroupEvent)
 	// Retention is the minimum time for which a record is kept.
 	Retention time.Duration
@@ -55,6 +55,7 @@ type service struct {
 	router       shard.Router
 	coordinators coordinatorSet
 	outbox       outbox
+	events       group.EventBuffer
 }
 
 // NewFactory returns the factory of one node's group shards.
@@ -79,9 +80,7 @@ func NewFactory(config Config) shard.ServiceFactory {
 func (s *service) HandleRequest(request shard.Request) {
 	switch request.Method {
 	case servicepb.MethodDeviceRequest:
-		servicepb.ServeDevice.Serve(request, func(input *servicepb.DeviceRequest, reply replyFunc) {
-			s.serveDevice(request.Context, input, reply)
-		})
+		s.serveDevice(request)
 	case servicepb.MethodGetHeads:
 		servicepb.GetHeads.ServeInGoroutine(request, s.getHeads)
 	case servicepb.MethodResolveJoin:
@@ -98,18 +97,16 @@ func (s *service) ObserveApplied(results []any) {
 	if s.replica.LeaderContext() == nil {
 		return
 	}
-	events := make([]*servicepb.GroupEvent, 0, len(results))
+	defer s.events.Reset()
 	for _, untyped := range results {
 		result := untyped.(*group.Result)
-		if event := result.BuildEvent(); event != nil {
-			events = append(events, event)
-		}
+		s.events.AddResult(result)
 		if result.Effects != nil {
 			s.wakeOutbox(result.OutboxShards)
 		}
 	}
-	if len(events) > 0 && s.config.Publish != nil {
-		s.config.Publish(s.replica.ShardID(), events)
+	if len(s.events.Events) > 0 && s.config.Publish != nil {
+		s.config.Publish(s.replica.ShardID(), s.events.Events)
 	}
 }
 
@@ -122,7 +119,16 @@ func (s *service) RunLeader(ctx context.Context) {
 	tasks.Wait()
 }
 
-type replyFunc = func(*korvelv1.Response, error)
+// replyFunc is the Reply of a shard.Request from a device.
+type replyFunc func([]byte, error)
+
+func (reply replyFunc) sendResponse(response *korvelv1.Response, err error) {
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	reply(response.MarshalVT())
+}
 
 // call is one request about one group. ctx is the leader context of the term that received it.
 type call struct {
@@ -132,24 +138,21 @@ type call struct {
 	caller *servicepb.Caller
 }
 
-func (s *service) serveDevice(ctx context.Context, input *servicepb.DeviceRequest, reply replyFunc) {
-	id, err := group.ParseID(input.GetRequest().GetGroupId())
-	if err == nil && input.GetCaller().GetUser() == "" {
-		err = korvelv1.Errorf(korvelv1.Error_UNAUTHENTICATED, "request has no user")
+func (s *service) serveDevice(request shard.Request) {
+	ctx, reply, buffer := request.Context, replyFunc(request.Reply), sendBuffers.Get().(*sendBuffer)
+	id, err := buffer.decodeRequest(request.Payload)
+	switch input := &buffer.input; {
+	case err != nil:
+		reply.sendResponse(servicepb.NewErrorResponse(err), nil)
+	case input.Request.GetSend() != nil:
+		s.sendMessage(ctx, id, buffer, reply)
+	default:
+		c := &call{service: s, ctx: ctx, id: id, caller: input.Caller}
+		go func() {
+			response, err := c.dispatchRequest(input.Request)
+			reply.sendResponse(s.confirmRefusal(ctx, response, err))
+		}()
 	}
-	if err != nil {
-		reply(servicepb.NewErrorResponse(err), nil)
-		return
-	}
-	if send := input.Request.GetSend(); send != nil {
-		s.sendMessage(ctx, id, input.Caller.User, send, reply)
-		return
-	}
-	c := &call{service: s, ctx: ctx, id: id, caller: input.Caller}
-	go func() {
-		response, err := c.dispatchRequest(input.Request)
-		reply(s.confirmRefusal(ctx, response, err))
-	}()
 }
 
 func (c *call) dispatchRequest(request *korvelv1.Request) (*korvelv1.Response, error) {
