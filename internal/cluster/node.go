@@ -30,7 +30,10 @@ const (
 	methodRecoverUnsafely
 )
 
-const handOverTimeout = 3 * time.Second
+const (
+	handOverTimeout   = 3 * time.Second
+	maxReadinessDelay = 250 * time.Millisecond
+)
 
 // Node is one running member of a cluster.
 type Node struct {
@@ -157,17 +160,18 @@ func (n *Node) WaitReady(ctx context.Context) error {
 			return fmt.Errorf("node %d has not joined the cluster: %w", n.config.NodeID, ctx.Err())
 		}
 	}
-	for _, route := range n.router.routes {
-		route.probeTargets()
-	}
-	for id, route := range n.router.routes {
-		for ; !route.hasLeader(); route.probeTargets() {
-			if !shard.SleepContext(ctx, discoveryInterval) {
-				return fmt.Errorf("shard %s has no leader: %w", id, ctx.Err())
-			}
+	pending := slices.Collect(maps.Values(n.router.routes))
+	for delay := discoveryInterval; ; delay = min(2*delay, maxReadinessDelay) {
+		if pending = slices.DeleteFunc(pending, (*route).hasLeader); len(pending) == 0 {
+			return nil
+		}
+		for _, route := range pending {
+			route.probeTargets()
+		}
+		if !shard.SleepContext(ctx, delay) {
+			return fmt.Errorf("shard %s has no leader: %w", pending[0].id, ctx.Err())
 		}
 	}
-	return nil
 }
 
 // Close hands over the node's leaderships and stops it.

@@ -135,6 +135,7 @@ func (r *replica) executeBatch(batch *applyBatch) error {
 			return err
 		}
 		if next.Version == a.state.Membership.Version+1 {
+			next.ChangeID = a.state.Applied
 			a.state.Membership, batch.changes = next, append(batch.changes, change)
 		}
 	}
@@ -167,14 +168,13 @@ func (r *replica) finishApply(batch *applyBatch) {
 	if !r.isRestoring { // otherwise Raft already has the snapshot's newer membership
 		for _, change := range batch.changes {
 			r.raft.ApplyConfChange(change)
+			r.saveRecord()
 		}
 	}
 	for _, response := range batch.message.Responses {
 		r.stepMessage(response)
 	}
-	if !r.membership.HasMember(r.record.ID) {
-		r.destroy()
-	} else if r.role == raft.StateLeader && r.leadership.Load() == nil && r.isCurrentLeader(r.applied.Term) {
+	if r.role == raft.StateLeader && r.leadership.Load() == nil && r.isCurrentLeader(r.applied.Term) {
 		r.beginLeadership()
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/peer/peertest"
@@ -90,12 +91,7 @@ func TestProposalsKeepOrderAndStayInTheirTerm(t *testing.T) {
 func TestUncommittedEntrySurvivesAndDoesNotBlockTruncation(t *testing.T) {
 	disk, runtimeDirectory, data := vfs.NewCrashableMem(), t.TempDir(), []byte("\x04data")
 	host, service := startTestHost(t, disk, runtimeDirectory, testVoters)
-	host.events.push(func() {
-		host.deliverMessage(followerShard, &raftpb.Message{
-			Type: raftpb.MsgApp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(2)), LogTerm: new(uint64(1)), Index: new(uint64(1)),
-			Entries: []*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(2)), Data: data}},
-		})
-	})
+	appendUncommittedEntry(host, raftpb.EntryNormal, data)
 	for count := 0; count < 100 || host.storage.log.FindSegmentStart(100<<10) != 0; count++ {
 		if _, err := service.Propose(t.Context(), make([]byte, 4<<10)); err != nil || count > 30_000 {
 			t.Fatalf("the log is not truncated after %d proposals; error %v", count, err)
@@ -110,6 +106,52 @@ func TestUncommittedEntrySurvivesAndDoesNotBlockTruncation(t *testing.T) {
 		r := host.getReplicas()[followerShard]
 		if entries := r.log.listCachedAfter(1); r.record.Trust != TrustVerified || len(entries) != 1 || !bytes.Equal(entries[0].Data, data) {
 			t.Errorf("recovered %+v with entries %v, expected a verified replica with one entry", r.record, entries)
+		}
+		return nil
+	})
+}
+
+// appendUncommittedEntry sends followerShard entry 2 of term 2.
+func appendUncommittedEntry(host *Host, entryType raftpb.EntryType, data []byte) {
+	host.events.push(func() {
+		host.deliverMessage(followerShard, &raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(2)), LogTerm: new(uint64(1)), Index: new(uint64(1)),
+			Entries: []*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(2)), Type: &entryType, Data: data}},
+		})
+	})
+}
+
+func TestRemovalIsLearnedWithoutALeaderAndKeptUntilAllVotersKnow(t *testing.T) {
+	disk, runtimeDirectory := vfs.NewCrashableMem(), t.TempDir()
+	host, _ := startTestHost(t, disk, runtimeDirectory, testVoters)
+	change, _ := proto.Marshal(Membership{Version: 1, Voters: testVoters[followerShard]}.buildChange(raftpb.ConfChangeRemoveNode, 1))
+	appendUncommittedEntry(host, raftpb.EntryConfChange, change)
+	committed := Membership{Version: 2, Voters: []ReplicaID{2, 3}, ChangeID: EntryID{2, 2}}
+	waitForVersion := func() {
+		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+			if FindNewestMembership(InspectReplicas(t.Context(), host.config.Transport, followerShard, []NodeID{1}, time.Minute)).ChangeID == committed.ChangeID {
+				return
+			}
+		}
+		t.Fatal("timeout waiting for the membership change")
+	}
+	host.events.push(func() {
+		r := host.getReplicas()[followerShard]
+		if r.learnCommit(EntryID{Term: 3, Index: 2}); r.raft.BasicStatus().GetCommit() != 1 {
+			t.Error("an entry of another term was committed")
+		}
+		r.learnCommit(committed.ChangeID)
+	})
+	waitForVersion()
+	_ = host.Close()
+	host, _ = startTestHost(t, disk.CrashClone(vfs.CrashCloneCfg{}), runtimeDirectory, nil)
+	waitForVersion()
+	_ = host.runOnLoop(func() error {
+		r := host.getReplicas()[followerShard]
+		for _, isLagging := range []bool{true, false} {
+			if r.finishPoll(peerPoll{membership: committed, hasLaggingVoter: isLagging}); r.isStopped == isLagging {
+				t.Errorf("the replica is deleted: %v, with a lagging voter: %v", r.isStopped, isLagging)
+			}
 		}
 		return nil
 	})

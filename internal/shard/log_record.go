@@ -37,6 +37,8 @@ type replicaRecord struct {
 	// CompactedIndex is durable in Pebble. It exposes a state that is older than
 	// the log even if truncation has left the shard no entry.
 	CompactedIndex uint64 `json:"compacted_index"`
+	// AppliedIndex keeps an applied membership change committed across a restart.
+	AppliedIndex uint64 `json:"applied_index"`
 }
 
 func appendJSONRecord(batch *wal.Batch, recordType byte, id ID, value any) {

@@ -45,6 +45,8 @@ type Membership struct {
 	Version  uint64      `json:"version"`
 	Voters   []ReplicaID `json:"voters"`
 	Learners []ReplicaID `json:"learners,omitempty"`
+	// ChangeID is the committed entry that produced an applied membership.
+	ChangeID EntryID `json:"change_id,omitzero"`
 }
 
 func (m Membership) listMembers() []ReplicaID { return slices.Concat(m.Voters, m.Learners) }
@@ -68,7 +70,7 @@ func (m Membership) toConfState() *raftpb.ConfState {
 // buildChange returns a change whose context is the resulting membership. It
 // takes effect only if m is still current when it is applied.
 func (m Membership) buildChange(changeType raftpb.ConfChangeType, id ReplicaID) *raftpb.ConfChange {
-	next := Membership{m.Version + 1, excludeReplica(m.Voters, id), excludeReplica(m.Learners, id)}
+	next := Membership{Version: m.Version + 1, Voters: excludeReplica(m.Voters, id), Learners: excludeReplica(m.Learners, id)}
 	switch changeType {
 	case raftpb.ConfChangeAddNode:
 		next.Voters = append(next.Voters, id)

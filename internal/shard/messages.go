@@ -78,6 +78,9 @@ func (h *Host) deliverMessage(id ID, message *raftpb.Message) {
 // sendMessage queues a Raft message for the end of the loop iteration.
 func (r *replica) sendMessage(message *raftpb.Message) {
 	h, to := r.host, ReplicaID(message.GetTo())
+	if to == 0 { // the response to learnCommit
+		return
+	}
 	key := outboxKey{to.NodeID(), peer.LaneControl}
 	switch message.GetType() {
 	case raftpb.MsgApp:

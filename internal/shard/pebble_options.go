@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -23,6 +24,11 @@ func buildPebbleOptions(config HostConfig, fail func(error)) *pebble.Options {
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },
 		Logger:                      pebbleLogger{config.Logger},
 		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) { // expected when a snapshot is installed
+					config.Logger.Error("a flush or compaction failed and will be retried", "error", err)
+				}
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) },
 		},
 	}

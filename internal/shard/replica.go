@@ -129,7 +129,7 @@ func (r *replica) destroy() {
 }
 
 func (r *replica) saveRecord() {
-	r.record.CompactedIndex = r.log.base.Index
+	r.record.CompactedIndex, r.record.AppliedIndex = r.log.base.Index, max(r.record.AppliedIndex, r.applied.Index)
 	appendJSONRecord(&r.host.loop.nextWrite.batch, recordReplica, r.id, r.record)
 }
 

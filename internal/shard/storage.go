@@ -209,7 +209,7 @@ func (s *loggedState) alignWith(state appliedState) (wasReset bool) {
 	if wasReset = !s.log.hasEntry(applied); wasReset { // a crash followed the ingestion of a snapshot
 		s.log.reset(applied)
 	}
-	s.commitIndex = min(max(s.commitIndex, applied.Index), s.log.getLastIndex())
+	s.commitIndex = min(max(s.commitIndex, s.record.AppliedIndex, applied.Index), s.log.getLastIndex())
 	if term := s.log.getTail().Term; s.record.Term < term {
 		s.record.Term, s.record.Vote = term, 0
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Trust says whether a replica's disk is known to hold everything that the
@@ -33,10 +34,10 @@ const (
 	// readmissionTicks is how long a replica attempts verification before it
 	// also accepts replacement, which a quorum can do while a voter is down.
 	readmissionTicks = 100
-	// removalCheckTicks is how long a replica goes without a leader before it
-	// asks the other members whether it has been removed.
-	removalCheckTicks = 50
-	pollTimeout       = 3 * time.Second
+	// membershipCheckTicks is how long a replica goes without a leader before it
+	// asks the other members for the current membership.
+	membershipCheckTicks = 20
+	pollTimeout          = 3 * time.Second
 )
 
 func (r *replica) needsReadmission() bool {
@@ -58,13 +59,15 @@ type peerPoll struct {
 	bestTail   EntryID
 	// absent holds the voters whose durable state is unavailable or stale.
 	absent []ReplicaID
+	// hasLaggingVoter means that some voter has not applied membership.
+	hasLaggingVoter bool
 }
 
 func (r *replica) pollPeersIfDue() {
 	tickCount := r.host.loop.tickCount
 	silentTickCount := tickCount - r.lastContactTick
 	isVerificationDue := r.record.Trust == TrustUnverified && (silentTickCount < readmissionTicks || tickCount%5 == 0)
-	if r.isPolling || !isVerificationDue && (silentTickCount+1)%removalCheckTicks != 0 {
+	if r.isPolling || !isVerificationDue && (silentTickCount+1)%membershipCheckTicks != 0 {
 		return
 	}
 	r.isPolling = true
@@ -115,6 +118,7 @@ func summarizePoll(statuses []ReplicaStatus) peerPoll {
 			poll.absent = append(poll.absent, voter)
 			continue
 		}
+		poll.hasLaggingVoter = poll.hasLaggingVoter || statuses[index].Membership.Version < poll.membership.Version
 		poll.maxTerm = max(poll.maxTerm, statuses[index].Term)
 		poll.bestTail = selectLatestEntry(poll.bestTail, statuses[index].Tail, statuses[index].VoteFloor)
 	}
@@ -128,8 +132,14 @@ func (r *replica) finishPoll(poll peerPoll) {
 	switch {
 	case r.isStopped || r.isRestoring || poll.membership.Version < r.getKnownMembership().Version:
 	case r.isExcludedBy(poll.membership):
-		r.destroy()
-	case r.record.Trust != TrustUnverified:
+		// Until every voter knows of the removal, this replica may be the only
+		// one that can tell them that it is committed.
+		if len(poll.absent) == 0 && !poll.hasLaggingVoter {
+			r.destroy()
+		}
+	case r.record.Trust == TrustVerified:
+		r.learnCommit(poll.membership.ChangeID)
+	case r.record.Trust == TrustStale:
 	case len(poll.absent) > 0:
 		r.absentVoters = poll.absent
 	default:
@@ -144,11 +154,20 @@ func (r *replica) finishPoll(poll peerPoll) {
 	}
 }
 
+// learnCommit commits a membership change that another replica has applied. If
+// its leader failed before announcing that, an election would still need a quorum
+// of the previous voters, which may no longer exist.
+func (r *replica) learnCommit(id EntryID) {
+	if r.processReady(); id.Index > r.commitIndex && r.log.hasEntry(id) {
+		r.stepMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(r.record.Term), Commit: &id.Index})
+	}
+}
+
 // isExcludedBy reports whether a committed membership proves that the replica
 // will never be a member again. A replica can be added only by the change that
 // directly follows the membership for which it was created.
 func (r *replica) isExcludedBy(committed Membership) bool {
-	return committed.Version > r.getKnownMembership().Version && !committed.HasMember(r.record.ID)
+	return committed.Version > r.creatorMembership.Version && committed.Version >= r.membership.Version && !committed.HasMember(r.record.ID)
 }
 
 // explainWait returns why the replica is not following or leading, or "".

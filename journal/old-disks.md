@@ -1,0 +1,53 @@
+# Old and empty disks, and failover
+
+Raft assumes that a replica keeps what it acknowledged. I8 covers a disk that has not.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who picks a Raft ID? | The leader, with the replica created by the first snapshot. A delayed snapshot from a paused leader could recreate a promoted voter on an erased disk. | The storing node draws it at random, so it is lost with the disk. |
+| How is a cluster created? | A bootstrap flag, which an erased node would obey again. A stored nonce, which a restored disk would present again. | The first IDs exist only in process memory until every initial member has offered one. |
+| Which term does a rebooted replica take? | The highest term seen. The leader's match index could then exceed the old log, and a heartbeat would commit entries that diverge. | One more, which costs an election per shard. The deposed leader campaigns at once. |
+| When may the high-water mark be written again? | At start-up. A second restart would then trust the old disk. | After each replica's lower trust is durable. |
+| What happens to old or corrupt data? | Deleting it: it may be the last copy. | It is kept until a quorum replaces the replica. Corrupt files are quarantined. |
+
+The price is availability: with three replicas, a reboot beside a dead or empty node stops the shard.
+The first version of `TestRandomFaults` drew that combination and expected recovery. The expectation
+contradicted I8, because the rebooted disk cannot be told from an old one. The combination is now
+`TestRebootBesideAnEmptyDiskWaitsForTheOperator`, and a random round either loses a disk or reboots nodes.
+
+## Found while testing
+
+- A crash before every file operation showed that a renamed segment can survive under both names, which
+  later failed the reuse of a spare file.
+- One of 100 random seeds left a shard without a leader after a single disk loss. The state suggests this
+  order: the removal of one of four voters was committed, the removed replica deleted itself, and a second
+  lost its disk. The two survivors did not know that the removal was committed, so they still needed three
+  votes. Now an applied change is durable, a leaderless replica learns it from any other, and a removed
+  replica stays until every voter has applied its removal.
+- An operator's connection never refreshed its topology, so it could not follow the placement shard.
+- `TestStalledDisks` saw a write acknowledged with two disks stalled. The fault injector was wrong:
+  Pebble's `errorfs` returns recycled files unwrapped, so those syncs were not stalled. The test now wraps them.
+- Reading the code showed that snapshots waited for an established leader, whose first entry may itself
+  need a snapshot to reach a quorum.
+
+Each of these planted bugs failed a test in `internal/cluster`:
+
+| Planted bug | Failure |
+|---|---|
+| Trust any disk | Stale reads in the old-disk test |
+| No vote floor after verification | Stale reads |
+| No log sync | The power-loss test times out waiting for the expected status |
+| A read barrier without a quorum | A partitioned leader confirms a read |
+| No cache reset after a snapshot | Replicas differ |
+
+## Failover
+
+Heartbeats are 100 ms apart and the election timeout is 0.6 to 1.1 s. A second timeout would exceed the
+goal of 1.5 s, so the better of two colliding candidates retries at once. A follower that misses a
+heartbeat also probes the leader's node, and campaigns if the connection fails.
+
+The slowest write at 3,000 writes/s, in three runs on a loaded machine, took 173, 129 and 233 ms after
+SIGKILL, and 851, 1,024 and 1,036 ms after SIGSTOP, where only the timeout applies. No saturated run had
+an election, at load averages up to 90.

@@ -1,0 +1,66 @@
+# Replication: batching and storage
+
+The goal was 200,000 durable 400 B writes/s on three nodes of four cores, which allows 20 µs per write
+on each node. `go run ./internal/cluster/benchmark` measures it without the services. Each write is
+routed over TLS and stores a record and a head under one of 100,000 Zipf-distributed keys in 18 shards.
+CPU per write is summed over the three nodes and includes the load generator.
+
+## First design
+
+One event loop runs every Raft group and does no I/O. The commands that arrive during one log sync
+become one Raft entry per shard, so Raft's cost is per batch. A goroutine per Raft group was not built:
+it would need another stage to merge messages per peer and records per sync.
+
+Raft's `Storage` interface is synchronous, so a lagging follower would make the loop read the disk and
+miss heartbeats. The log returns placeholders of the right size, and another goroutine loads the data.
+
+That version (5d50907) reached 200,000 to 254,000 writes/s, but used 2.2 to 2.5 cores per node at only
+40,000/s. At saturation the profile showed Pebble's table writes (26%), flushes and compactions (22%)
+and skip list inserts (18%). At 40,000/s it showed system calls (28%) and goroutine wake-ups.
+
+## Each change alone
+
+CPU per write in three alternating runs. The machine's load average rose from 10 to 90 during them,
+which enlarges batches by itself, so compare within a column.
+
+| Change | Load | Run 1 | Run 2 | Run 3 | Cost |
+|---|---|---|---|---|---|
+| None | 40,000/s | 198 µs | 196 | 125 | |
+| Delay the next round by 0.5 ms per extra shard | 40,000/s | 158 | 169 | 118 | +0.3 ms at the median |
+| At most 1,000 writes/s per connection | 40,000/s | 173 | 185 | 99 | +1.2 to 1.5 ms; +8 ms in run 3 |
+| Both | 40,000/s | 136 | 148 | 111 | |
+| None | saturated | 44.3 | 45.1 | 43.7 | |
+| Separate values of 256 B or more | saturated | 39.3 | 39.9 | 32.5 | a second block read per value |
+| Merge and sort a batch's writes | saturated | 41.9 | 41.5 | 36.7 | one more copy |
+| Level 0 compaction threshold of 12, not 4 | saturated | not run | 38.8 | 36.6 | more tables per read |
+
+All were kept. Sending commit notifications with the next frame cut peer writes at 1,000/s from
+2,305-2,526 to 1,800-1,848 a second per node; its CPU gain was within the noise.
+
+Together (c1850da), on an otherwise idle machine, in three alternating runs:
+
+| | Before | After |
+|---|---|---|
+| Writes/s, saturated | 203,745; 199,726; 254,354 | 313,125; 303,638; 323,444 |
+| Cores per node at 40,000/s | 2.46; 2.18; 2.54 | 1.58; 1.38; 1.56 |
+| p50 at 40,000/s, ms | 2.7; 8.3; 2.9 | 5.0; 3.7; 4.0 |
+| p99 at 40,000/s, ms | 16.6; 33.3; 14.2 | 33.8; 7.7; 8.0 |
+
+The two 33 ms runs had 53 and 77 s of virtual CPU wait on the host. At saturation a write now costs
+11 µs per node, over half of it in Pebble. The runs last 25 s, so deeper compactions are not included.
+
+## What did not help
+
+Point reads dominate joins. `BenchmarkStoreReadModifyWrite` with 2,000,000 iterations, in single
+concurrent runs on a loaded machine, took 103 CPU seconds by default; 109 with 4 KiB blocks; 102 with
+those and single-level indexes; 107 with a level 0 threshold of 4; 103 without value separation; and 84
+with a 1 GiB cache. Only the cache matters. Its default stays 256 MiB for small nodes.
+
+## Many nodes
+
+100 nodes took 14 to 16 s to become ready, against 2 s for 30. TLS handshakes were the first suspect,
+but `WaitReady` waited for each shard in turn with a 20 ms poll. It now probes all shards in each round.
+
+Planning takes 9 ms for 100 nodes and 480 ms for 1,000 (six shards per node), so it runs only when its
+inputs change. Each change sends the whole topology to every node. That is quadratic, and is the first
+thing to replace near 1,000 data nodes.
