@@ -67,7 +67,7 @@ func Open(config Config) (*Device, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
-	d, err := loadDevice(config)
+	d, err := loadDevice(config, config.Store)
 	if err != nil {
 		return nil, err
 	}
@@ -95,15 +95,15 @@ func readAccount(source store.Store) (*storepb.Account, error) {
 	return stored, nil
 }
 
-func loadDevice(config Config) (*Device, error) {
-	stored, err := readAccount(config.Store)
+func loadDevice(config Config, source store.Store) (*Device, error) {
+	stored, err := readAccount(source)
 	if err != nil {
 		return nil, err
 	} else if len(stored.GetInnerGroup()) == 0 {
 		return nil, ErrNotEnrolled
 	}
 	d := newDevice(config, stored)
-	if err := cmp.Or(d.account.load(), d.loadGroups(), d.inbox.load(config.Store)); err != nil {
+	if err := cmp.Or(d.account.load(source), d.loadGroups(source), d.inbox.load(source)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrStorage, err)
 	}
 	d.markEnrolled()
@@ -117,7 +117,7 @@ func (d *Device) markEnrolled() {
 	d.isEnrolled.Store(true)
 }
 
-func (a *account) load() (err error) {
+func (a *account) load(source store.Store) (err error) {
 	if a.inner, err = virtualclient.ParseInnerGroup(a.stored.InnerGroup); err != nil {
 		return err
 	}
@@ -125,12 +125,12 @@ func (a *account) load() (err error) {
 		return err
 	}
 	loadEpoch := func(_ string, value []byte) error { return a.device.keyring.Load(value) }
-	return cmp.Or(a.trustIssuers(), a.device.config.Store.Scan(keyringPrefix, loadEpoch), a.device.config.Store.Scan(pendingPrefix, a.loadPending))
+	return cmp.Or(a.trustIssuers(), source.Scan(keyringPrefix, loadEpoch), source.Scan(pendingPrefix, a.loadPending))
 }
 
-func (d *Device) loadGroups() error {
+func (d *Device) loadGroups(source store.Store) error {
 	scan := func(prefix string, decode func(*groupView, []byte) error) error {
-		return d.config.Store.Scan(prefix, func(key string, value []byte) error {
+		return source.Scan(prefix, func(key string, value []byte) error {
 			id, err := ParseGroupID(strings.TrimPrefix(key, prefix))
 			if err != nil {
 				return err

@@ -177,10 +177,7 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 		return nil, nil
 	}
 	e, name := stateEncoder{transaction: t}, t.group.id.String()
-	e.changes = append(e.changes, encodeChange(progressPrefix+name, &storepb.Progress{
-		Status: uint32(t.status), Sequence: t.sequence, Epoch: t.epoch, RevocationCount: t.revocationCount,
-		CredentialEpoch: t.credentialEpoch, RepairUnixMs: t.repairTime, UpdateUnixMs: t.updateTime, MemberCount: t.memberCount,
-	}))
+	e.changes = append(e.changes, encodeProgress(t.group.id, t.progress))
 	if t.mls == nil {
 		e.deleteTree()
 		return append(e.changes, store.Change{Key: statePrefix + name}), nil
@@ -195,6 +192,13 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 		t.groupState = groupState{}
 	}
 	return append(e.changes, encodeChange(statePrefix+name, &e.stored)), nil
+}
+
+func encodeProgress(id GroupID, p progress) store.Change {
+	return encodeChange(progressPrefix+id.String(), &storepb.Progress{
+		Status: uint32(p.status), Sequence: p.sequence, Epoch: p.epoch, RevocationCount: p.revocationCount,
+		CredentialEpoch: p.credentialEpoch, RepairUnixMs: p.repairTime, UpdateUnixMs: p.updateTime, MemberCount: p.memberCount,
+	})
 }
 
 func decodeProgress(value []byte) (progress, error) {

@@ -131,7 +131,7 @@ func (d *Device) ExportSecrets() (*Secrets, error) {
 
 // ReadSecrets is ExportSecrets for the device in source, with no connection.
 func ReadSecrets(source store.Store) (*Secrets, error) {
-	d, err := loadDevice(Config{Store: source, Shared: NewShared(0), MaxLoadedGroups: 1})
+	d, err := loadDevice(Config{Store: source, Shared: NewShared(0), MaxLoadedGroups: 1}, source)
 	if err != nil {
 		return nil, err
 	}

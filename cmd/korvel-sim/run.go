@@ -61,6 +61,8 @@ func newRunCommand() *cobra.Command {
 	flags.Int64Var(&f.seed, "seed", 0, "replace the workload's seed")
 	flags.StringVar(&f.profilePath, "profile", "", "use the running cluster of this client profile, which must trust a development issuer")
 	flags.BoolVar(&f.skipFaults, "skip-faults", false, "with --profile: run without injecting the workload's faults")
+	flags.StringVar(&f.SavePopulation, "save-population", "", "only build the population, and save it in this directory")
+	flags.StringVar(&f.LoadPopulation, "load-population", "", "start from the population saved in this directory")
 	flags.IntVar(&f.WorkerIndex, "worker-index", 0, "this worker's index, from 0")
 	flags.IntVar(&f.WorkerCount, "worker-count", 1, "number of workers")
 	flags.StringVar(&f.pprofAddress, "pprof-address", "", "serve this worker's /debug/pprof at host:port")
@@ -71,7 +73,9 @@ func (f *runFlags) validateFlags() error {
 	switch hasFaults := len(f.Workload.Faults) > 0 || f.Workload.RandomFaults != nil; {
 	case f.WorkerIndex < 0 || f.WorkerIndex >= f.WorkerCount:
 		return fmt.Errorf("--worker-index is %d, expected at least 0 and less than --worker-count %d", f.WorkerIndex, f.WorkerCount)
-	case f.WorkerCount > 1 && (f.External == nil || f.HistoryPath == "" || f.reportPath != ""):
+	case f.SavePopulation != "" && f.LoadPopulation+f.HistoryPath+f.reportPath != "":
+		return errors.New("--save-population excludes --load-population, --history and --report")
+	case f.WorkerCount > 1 && (f.External == nil || f.HistoryPath+f.SavePopulation == "" || f.reportPath != ""):
 		return errors.New("--worker-count above 1 needs --profile and --history, and no --report: `korvel-sim check` merges the histories")
 	case f.skipFaults && f.External == nil:
 		return errors.New("--skip-faults needs --profile")
@@ -109,7 +113,7 @@ func (f *runFlags) runWorkload(command *cobra.Command) (err error) {
 		defer os.RemoveAll(f.Directory)
 	}
 	f.HistoryPath, f.Progress = cmp.Or(f.HistoryPath, filepath.Join(f.Directory, "history")), command.ErrOrStderr()
-	if err := runner.Run(command.Context(), f.Options); err != nil || f.WorkerCount > 1 {
+	if err := runner.Run(command.Context(), f.Options); err != nil || f.WorkerCount > 1 || f.SavePopulation != "" {
 		return err
 	}
 	return checkHistories(command.OutOrStdout(), f.reportPath, f.HistoryPath)

@@ -89,6 +89,17 @@ func (r *Recorder) Record(appendEntries func(*History)) {
 	}
 }
 
+// AppendFile records every entry of the history file at path.
+func (r *Recorder) AppendFile(path string) error {
+	_, err := readFile(path, func(chunk *History) {
+		entries := &History{}
+		entries.appendEntries(chunk)
+		r.chunks <- entries
+		chunk.Reset()
+	})
+	return err
+}
+
 // RecordView records that device had view, unless another device had the same one. This keeps the
 // history proportional to the number of records, not of deliveries.
 func (r *Recorder) RecordView(device uint32, view View) {

@@ -23,7 +23,16 @@ type barrier struct {
 	arrivals    chan []byte
 }
 
+// getBarrierIndex keeps the barrier of a run apart from the one that built its saved population.
+func (w *worker) getBarrierIndex() int {
+	if w.LoadPopulation != "" {
+		return 1
+	}
+	return 0
+}
+
 func (w *worker) formatWorkerName(index int) string {
+	index += w.getBarrierIndex() * w.WorkerCount
 	return fmt.Sprintf("worker%d@%s-%d", index, w.Workload.Name, w.Workload.Seed)
 }
 
@@ -32,7 +41,7 @@ func (w *worker) joinBarrier(ctx context.Context) (err error) {
 	if w.WorkerCount == 1 {
 		return nil
 	}
-	b := &barrier{group: w.buildGroupID(barrierGroup), workerCount: w.WorkerCount, arrivals: make(chan []byte, 2*w.WorkerCount)}
+	b := &barrier{group: w.buildGroupID(barrierGroup + w.getBarrierIndex()), workerCount: w.WorkerCount, arrivals: make(chan []byte, 2*w.WorkerCount)}
 	name, joined := w.formatWorkerName(w.WorkerIndex), make(chan struct{})
 	markJoined := sync.OnceFunc(func() { close(joined) })
 	b.device, err = device.Enrol(ctx, device.Config{

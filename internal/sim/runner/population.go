@@ -21,12 +21,15 @@ const (
 	maxJoinPollInterval  = 50 * time.Millisecond
 )
 
+func (w *worker) joinWorkers(ctx context.Context) error {
+	w.allocateDevices()
+	return w.runInLockstep(ctx, w.joinBarrier)
+}
+
 // buildPopulation creates this worker's users and groups through the public API.
 func (w *worker) buildPopulation(ctx context.Context) error {
-	w.allocateDevices()
 	offlineGroups, onlineGroups := w.partitionGroups()
-	for _, runPhase := range []func(context.Context) error{
-		w.joinBarrier,
+	return w.runInLockstep(ctx,
 		func(ctx context.Context) error { return runStep(ctx, w, "enrol users", w.localUsers, w.enrolUser) },
 		w.claimKeyPackages,
 		func(ctx context.Context) error {
@@ -42,16 +45,28 @@ func (w *worker) buildPopulation(ctx context.Context) error {
 			return nil
 		},
 		func(ctx context.Context) error { return w.buildGroups(ctx, "groups", onlineGroups) },
+	)
+}
+
+func (w *worker) prepareRevocations(ctx context.Context) error {
+	return w.runInLockstep(ctx,
 		func(ctx context.Context) error {
 			return runStep(ctx, w, "prepare revoked users", w.revocations, func(ctx context.Context, r *revocation) error { return r.prepareDevices(ctx) })
 		},
 		func(ctx context.Context) error {
 			return runStep(ctx, w, "start siblings", w.revocations, func(ctx context.Context, r *revocation) error { return r.startCurrentSiblings(ctx) })
 		},
-		func(ctx context.Context) error {
-			return runStep(ctx, w, "sync devices", w.listOnlineDevices(), w.syncNewDevice)
-		},
-	} {
+		w.syncDevices,
+	)
+}
+
+func (w *worker) syncDevices(ctx context.Context) error {
+	return runStep(ctx, w, "sync devices", w.listOnlineDevices(), w.syncNewDevice)
+}
+
+// runInLockstep waits for all workers after each phase.
+func (w *worker) runInLockstep(ctx context.Context, phases ...func(context.Context) error) error {
+	for _, runPhase := range phases {
 		if err := runPhase(ctx); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -40,6 +41,9 @@ type Options struct {
 	// External names a running cluster, on which no fault is injected. Nil starts a local one.
 	External                 *profile.Profile
 	WorkerIndex, WorkerCount int
+	// SavePopulation is a directory. If it is set, the run only builds the population and saves it
+	// there. LoadPopulation names such a directory, which replaces building.
+	SavePopulation, LoadPopulation string
 	// Progress receives one line for each step.
 	Progress io.Writer
 }
@@ -79,18 +83,22 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer w.logFile.Close()
 	w.logger = slog.New(slog.NewTextHandler(w.logFile, nil))
+	phases, err := w.selectPhases()
+	if err != nil {
+		return err
+	}
 	if w.recorder, err = history.NewRecorder(w.HistoryPath); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	for _, runPhase := range []func(context.Context) error{w.connectCluster, w.buildPopulation, w.runMeasuredPhase, w.verifyRun} {
+	for _, runPhase := range phases {
 		if err = runPhase(ctx); err != nil {
 			break
 		}
 	}
 	cancel()
 	w.stopProcesses()
-	if err == nil {
+	if err == nil && w.SavePopulation == "" {
 		summary := w.metrics.buildSummary()
 		summary.Workload, summary.Seed = w.Workload.Name, w.Workload.Seed
 		summary.Worker, summary.WorkerCount = uint32(w.WorkerIndex), uint32(w.WorkerCount)
@@ -99,12 +107,34 @@ func Run(ctx context.Context, options Options) (err error) {
 	return errors.Join(err, w.recorder.Close())
 }
 
+// selectPhases also prepares the files of a saved population.
+func (w *worker) selectPhases() (phases []func(context.Context) error, err error) {
+	phases = append(phases, w.connectCluster, w.joinWorkers)
+	if w.SavePopulation != "" {
+		w.HistoryPath = w.getPopulationPath(w.SavePopulation, "history")
+		if _, err := os.Stat(w.HistoryPath); err == nil {
+			return nil, fmt.Errorf("%s already holds a population", w.SavePopulation)
+		}
+		return append(phases, w.buildPopulation, w.syncDevices, w.savePopulation), os.MkdirAll(w.SavePopulation, 0o700)
+	}
+	createPopulation := w.buildPopulation
+	if w.LoadPopulation != "" {
+		if createPopulation = w.loadPopulation; w.External == nil {
+			err = os.CopyFS(filepath.Join(w.Directory, clusterDirectoryName), os.DirFS(filepath.Join(w.LoadPopulation, clusterDirectoryName)))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("copy the cluster of population %s: %w", w.LoadPopulation, err)
+		}
+	}
+	return append(phases, createPopulation, w.prepareRevocations, w.runMeasuredPhase, w.verifyRun), nil
+}
+
 func (w *worker) connectCluster(ctx context.Context) (err error) {
 	if w.External != nil {
 		w.profile = *w.External
 	} else {
 		w.cluster, err = localcluster.Start(ctx, localcluster.Options{
-			NodeCount: w.Workload.Cluster.NodeCount, Directory: filepath.Join(w.Directory, "cluster"),
+			NodeCount: w.Workload.Cluster.NodeCount, Directory: filepath.Join(cmp.Or(w.SavePopulation, w.Directory), clusterDirectoryName),
 			EnablePartitions: w.hasFault(workload.FaultPartition) || w.hasFault(workload.FaultPartialPartition),
 		})
 		if err != nil {
