@@ -23,7 +23,8 @@ Both appeared when several stolen devices sent malformed commits to shared group
 
 - "A sibling did not decrypt the probe", and different state digests. Another user's stolen device had locked the
   sibling out after its own revocation was done, and the SDK resyncs lazily. Postponed resyncs now finish before the
-  probes. The checks are unchanged.
+  probes, for siblings only after done and only in groups with such a commit. In those groups a run does not show
+  that the lazy resync would have happened by itself. A refresh made by this step would count as an early done.
 - "The stolen state holds no epoch": the SDK had dropped a group's secrets before they were copied. The copy now
   keeps that group's secrets from the end of set-up, so the check stays.
 

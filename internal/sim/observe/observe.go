@@ -34,6 +34,8 @@ type Sink interface {
 type Event struct {
 	Kind                          device.EventKind
 	Group, Sequence, LastSequence uint64
+	// Sender is set with device.EventMalformedCommit.
+	Sender string
 	// ScheduledTime is zero for a message that is not measured.
 	ScheduledTime int64
 }
@@ -67,7 +69,10 @@ func AttachSink(config *device.Config, sink Sink) {
 	config.DeliverOwnMessages = true
 	config.HandleEvent = func(e device.Event) {
 		event := Event{Kind: e.Kind, Group: GetGroupKey(e.Group[:]), Sequence: e.Sequence, LastSequence: e.LastSequence}
-		if e.Kind == device.EventMessage {
+		switch e.Kind {
+		case device.EventMalformedCommit:
+			event.Sender = e.Sender
+		case device.EventMessage:
 			sink.RecordView(BuildMessageView(e.Group, e.Sequence, e.Sender, e.Plaintext))
 			if len(e.Plaintext) >= timeBytes {
 				event.ScheduledTime = int64(binary.BigEndian.Uint64(e.Plaintext))

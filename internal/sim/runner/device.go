@@ -102,6 +102,11 @@ type simulatedDevice struct {
 	streams     map[uint64]*stream
 }
 
+type malformedCommit struct {
+	group  int
+	sender string
+}
+
 type stream struct {
 	*history.Stream
 	isRunEnded bool
@@ -178,6 +183,8 @@ func (d *simulatedDevice) RecordEvent(event observe.Event) {
 	case device.EventGap:
 		s := d.getStream(event.Group)
 		s.Gaps, s.isRunEnded = append(s.Gaps, &history.Span{First: event.Sequence, Last: event.LastSequence}), true
+	case device.EventMalformedCommit:
+		d.worker.malformedCommits.Store(malformedCommit{int(event.Group), event.Sender}, true)
 	case device.EventJoined, device.EventRemoved:
 		if s := d.streams[event.Group]; s != nil {
 			s.isRunEnded = true

@@ -72,6 +72,8 @@ type worker struct {
 	// keyPackages holds the last-resort KeyPackages with which set-up adds users, by user.
 	keyPackages []*device.KeyPackage
 	revocations []*revocation
+	// malformedCommits is the set of each malformedCommit that a device has reported.
+	malformedCommits sync.Map
 }
 
 // Run executes the workload and writes the history to options.HistoryPath. It stops everything that

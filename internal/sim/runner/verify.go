@@ -216,11 +216,18 @@ func (w *worker) resyncDevices(ctx context.Context, devices []*simulatedDevice) 
 }
 
 // resyncSiblings precedes the probes, because a malformed commit of another user's stolen device may
-// have locked a sibling out after its own revocation was done.
+// have locked a sibling out after its own revocation was done. In any other group, a sibling must
+// converge by itself.
 func resyncSiblings(ctx context.Context, r *revocation) (err error) {
+	var groups []device.GroupID
+	for key := range r.worker.malformedCommits.Range {
+		if commit := key.(malformedCommit); commit.sender != r.stolen.User() {
+			groups = append(groups, r.worker.buildGroupID(commit.group))
+		}
+	}
 	for _, s := range r.siblings {
-		if process := s.getLiveProcess(); process != nil {
-			err = errors.Join(err, process.ResyncGroups(ctx))
+		if process := s.getLiveProcess(); process != nil && len(groups) > 0 && isClosed(r.done) {
+			err = errors.Join(err, process.ResyncGroups(ctx, groups))
 		}
 	}
 	return err

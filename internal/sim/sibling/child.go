@@ -170,10 +170,10 @@ func (s *Service) RevokeDevice(bool, *bool) error {
 	return err
 }
 
-// ResyncGroups catches up and performs the resyncs that the device has postponed.
-func (s *Service) ResyncGroups(bool, *bool) error {
+// ResyncGroups catches up and performs the resyncs of groups that the device has postponed.
+func (s *Service) ResyncGroups(groups []device.GroupID, _ *bool) error {
 	err := s.device.Sync(s.ctx)
-	for _, group := range s.device.ListGroups() {
+	for _, group := range groups {
 		err = errors.Join(err, observe.FinishResync(s.ctx, s.device, group))
 	}
 	return err

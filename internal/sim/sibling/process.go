@@ -103,9 +103,9 @@ func (p *Process) RevokeDevice(ctx context.Context) error {
 	return err
 }
 
-// ResyncGroups catches up and performs the resyncs that the device has postponed.
-func (p *Process) ResyncGroups(ctx context.Context) error {
-	_, err := callService[bool](ctx, p, "ResyncGroups", true)
+// ResyncGroups catches up and performs the resyncs of groups that the device has postponed.
+func (p *Process) ResyncGroups(ctx context.Context, groups []device.GroupID) error {
+	_, err := callService[bool](ctx, p, "ResyncGroups", groups)
 	return err
 }
 

@@ -87,7 +87,11 @@ func (r *actionRun) submitCommit(ctx context.Context, group *heldGroup, result *
 }
 
 func (r *actionRun) commitDerivedLeaf(ctx context.Context, group *heldGroup) error {
-	committed, err := r.keyrings[0].Commit(r.takeGeneration(ctx, virtualclient.OperationLeafNode), group.current, mls.CommitOptions{})
+	state, err := mls.LoadGroup(r.buildPermissiveConfig(), group.current.MarshalState(), group.current.Tree())
+	if err != nil {
+		return err
+	}
+	committed, err := r.keyrings[0].Commit(r.takeGeneration(ctx, virtualclient.OperationLeafNode), state, mls.CommitOptions{})
 	if err == nil {
 		r.submitCommit(ctx, group, committed.CommitResult)
 	}
@@ -131,11 +135,16 @@ func (r *actionRun) commitExternally(ctx context.Context, group *heldGroup) erro
 	return err
 }
 
+// buildPermissiveConfig validates no credential, so that it is the service and
+// not the local MLS code that refuses a commit with a superseded one.
+func (d *Device) buildPermissiveConfig() *mls.Config {
+	return &mls.Config{Identity: d.config.Secrets.Config.Identity}
+}
+
 // findPublicGroup returns the service's public state or, if that is refused, the
-// last one held. The result validates no credential, so that it is the service
-// and not the local MLS code that refuses a commit with a superseded one.
+// last one held.
 func (d *Device) findPublicGroup(ctx context.Context, group *heldGroup) (*mls.PublicGroup, error) {
-	config := &mls.Config{Identity: d.config.Secrets.Config.Identity}
+	config := d.buildPermissiveConfig()
 	published := d.tryRequest(ctx, &korvelv1.Request{GroupId: group.id[:], Body: &korvelv1.Request_GetGroupInfo{
 		GetGroupInfo: &korvelv1.GetGroupInfoRequest{},
 	}}).GetGroupInfo()
