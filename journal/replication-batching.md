@@ -49,6 +49,10 @@ Together (c1850da), on an otherwise idle machine, in three alternating runs:
 The two 33 ms runs had 53 and 77 s of virtual CPU wait on the host. At saturation a write now costs
 11 µs per node, over half of it in Pebble. The runs last 25 s, so deeper compactions are not included.
 
+The benchmark sends only writes, and so missed a bug: overlapping read barriers dropped a replica from
+the loop's work list, which stalled the shard for up to 100 ms. Fixing it took a sync of 3,000 groups from
+1,562 to 239 ms (one run each).
+
 ## What did not help
 
 Point reads dominate joins. `BenchmarkStoreReadModifyWrite` with 2,000,000 iterations, in single

@@ -80,8 +80,8 @@ func (h *Host) advanceReplicas() {
 		if l.idleWrite != nil && !l.isBatching && len(l.proposing) > 0 {
 			h.appendProposals()
 		}
-		for _, r := range l.dirty {
-			r.processReady()
+		for index := 0; index < len(l.dirty); index++ { // processReady may append to l.dirty
+			l.dirty[index].processReady()
 		}
 		l.dirty = l.dirty[:0]
 		h.startLogWrite()

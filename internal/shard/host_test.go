@@ -156,3 +156,17 @@ func TestRemovalIsLearnedWithoutALeaderAndKeptUntilAllVotersKnow(t *testing.T) {
 		return nil
 	})
 }
+
+func TestOverlappingReadBarriersLeaveTheReplicaSchedulable(t *testing.T) {
+	host, service := startTestHost(t, vfs.NewMem(), t.TempDir(), testVoters)
+	_ = host.runOnLoop(func() error {
+		r := host.getReplicas()[soleVoterShard]
+		service.ReadBarrierAsync(func(error) {})
+		r.requestReadIndex()
+		service.ReadBarrierAsync(func(error) {})
+		if host.advanceReplicas(); r.isDirty {
+			t.Error("the replica is marked dirty but not listed, so it would stall until the next tick")
+		}
+		return nil
+	})
+}
