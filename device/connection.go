@@ -21,6 +21,8 @@ const (
 	// maxRefreshDownloads keeps the link busy without queueing seconds of replies, behind which the
 	// groups' reservations would expire.
 	maxRefreshDownloads = 384
+	// maxRefreshUploads does the same for commits, which would go stale in the queue.
+	maxRefreshUploads = 768
 	// headsTimeout bounds how long a refresh waits to learn the groups' heads after connecting.
 	headsTimeout = 500 * time.Millisecond
 )
@@ -32,10 +34,10 @@ type connection struct {
 	cancel  context.CancelCauseFunc
 	// headsKnown is closed once the first subscription has reported which groups are behind.
 	// accountKnown is closed after the first account sync.
-	headsKnown, accountKnown         chan struct{}
-	markHeadsKnown, markAccountKnown func()
-	maintenanceTimer                 *time.Timer
-	backgroundWindow, refreshWindow  requestWindow
+	headsKnown, accountKnown                       chan struct{}
+	markHeadsKnown, markAccountKnown               func()
+	maintenanceTimer                               *time.Timer
+	backgroundWindow, downloadWindow, uploadWindow requestWindow
 
 	// mutex orders spawn before the Wait that follows close.
 	mutex      sync.RWMutex
@@ -70,7 +72,11 @@ func (d *Device) Connect() {
 	if d.connection.Load() != nil || d.Err() != nil {
 		return
 	}
-	c := &connection{backgroundWindow: make(requestWindow, maxBackgroundRequests), refreshWindow: make(requestWindow, maxRefreshDownloads)}
+	c := &connection{
+		backgroundWindow: make(requestWindow, maxBackgroundRequests),
+		downloadWindow:   make(requestWindow, maxRefreshDownloads),
+		uploadWindow:     make(requestWindow, maxRefreshUploads),
+	}
 	c.headsKnown, c.markHeadsKnown = newLatch()
 	c.accountKnown, c.markAccountKnown = newLatch()
 	c.maintenanceTimer = time.AfterFunc(math.MaxInt64, func() { d.scheduleTask(&d.maintenanceTask, d.runMaintenance) })

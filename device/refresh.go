@@ -166,17 +166,19 @@ func (g *group) refreshLeaf(ctx context.Context) error {
 	return nil
 }
 
-// admitRefresh calls attemptRefresh, in the download window if this is a first attempt that downloads.
+// admitRefresh calls attemptRefresh, within a window unless it follows a conflict.
 func (g *group) admitRefresh(ctx context.Context, previous attemptResult, usesState bool) (result attemptResult, err error) {
 	attempt := func(ctx context.Context) (err error) {
 		result, err = g.attemptRefresh(ctx, previous, usesState)
 		return err
 	}
 	c, view := g.device.connection.Load(), g.getView()
-	if c == nil || previous.conflict != nil || view.status == statusActive && g.getQueuedSequence() >= view.head {
+	if c == nil || previous.conflict != nil {
 		err = attempt(ctx)
+	} else if view.status == statusActive && g.getQueuedSequence() >= view.head {
+		err = c.uploadWindow.run(ctx, context.Cause, attempt)
 	} else {
-		err = c.refreshWindow.run(ctx, context.Cause, attempt)
+		err = c.downloadWindow.run(ctx, context.Cause, attempt)
 	}
 	return result, err
 }
