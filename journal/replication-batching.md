@@ -64,6 +64,8 @@ with a 1 GiB cache. Only the cache matters. Its default stays 256 MiB for small 
 
 100 nodes took 14 to 16 s to become ready, against 2 s for 30. TLS handshakes were the first suspect,
 but `WaitReady` waited for each shard in turn with a 20 ms poll. It now probes all shards in each round.
+A 50-node benchmark run, with 4 s of fixed waits, fell from 18.7, 17.9 and 18.1 s to 6.1, 6.2 and 6.7 s.
+100 complete nodes were timed again only on 12 shared cores at a load average above 200: 49 to 90 s.
 
 Planning takes 9 ms for 100 nodes and 480 ms for 1,000 (six shards per node), so it runs only when its
 inputs change. Each change sends the whole topology to every node. That is quadratic, and is the first
