@@ -11,7 +11,7 @@ import (
 	"korvel.example/korvel/mls/wire"
 )
 
-// The expected values restate the draft's formulas without the package's helpers.
+// The expected values restate the draft's formulas without the package's derivation functions.
 func TestLeafDerivationFollowsDraft(t *testing.T) {
 	laptop, phone, tablet := createSiblings(t)
 	_, shared := phone.joinPeerGroup()
