@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
@@ -67,11 +68,16 @@ func (w *worker) verifyRun(ctx context.Context) error {
 }
 
 // runReportingStep is runStep, except that a task's error goes into the report and stops no other task.
+// Many timeouts end the run, because a cluster that has not recovered would delay every task.
 func runReportingStep[T any](ctx context.Context, w *worker, name string, items []T, runTask func(context.Context, T) error) error {
+	var timeoutCount atomic.Int64
 	return runStep(ctx, w, name, items, func(ctx context.Context, item T) error {
 		taskContext, cancel := context.WithTimeout(ctx, 2*operationTimeout)
 		defer cancel()
-		w.reportError(name, runTask(taskContext, item))
+		err := runTask(taskContext, item)
+		if w.reportError(name, err) && taskContext.Err() != nil && timeoutCount.Add(1) == maxReportedErrors {
+			return fmt.Errorf("%d tasks timed out, the last: %w", maxReportedErrors, err)
+		}
 		return nil
 	})
 }

@@ -206,6 +206,8 @@ func (v *validator) checkFault(path string, f Fault, w *Workload) {
 		checkBounds(v, path+"at_progress", *f.AtProgress, 0, 1)
 	}
 	v.require(f.Kind != FaultPartialPartition || f.Target != TargetHotGroupQuorum, "%skind %q needs a target of one node", path, f.Kind)
-	needsReplicas := f.Kind == FaultEmptyDisk || f.Kind == FaultOldDisk || f.Kind == FaultPartialPartition || f.Target == TargetAccountFollower
+	losesDisk := f.Kind == FaultEmptyDisk || f.Kind == FaultOldDisk
+	v.require(!losesDisk || f.Target != TargetHotGroupQuorum, "%skind %q on a quorum stops the shard until an operator recovers it (I8)", path, f.Kind)
+	needsReplicas := losesDisk || f.Kind == FaultPartialPartition || f.Target == TargetAccountFollower
 	v.require(!needsReplicas || w.Cluster.NodeCount >= 3, "%skind %q on target %q needs cluster.nodes of at least 3", path, f.Kind, f.Target)
 }

@@ -51,6 +51,7 @@ func TestParseNamesTheInvalidKey(t *testing.T) {
 		{`"150s"`, `"-1s"`, "negative"},
 		{`"150s"`, `"100s"`, "revocations[1].at and interval"},
 		{`kind = "pause"`, `kind = "stop"`, `faults[2].kind is "stop"`},
+		{"kill\"\ntarget = \"hot", "old_disk\"\ntarget = \"hot", "on a quorum"},
 		{`at = "25s"`, "", "faults[1].at and at_progress"},
 		{`"online"`, `["online"]`, "has 1 values, expected 2"},
 		{`"online"`, `"offline"`, "needs a first sibling that is not offline"},
