@@ -4,8 +4,8 @@
 
 A retried message must get its original sequence, and a second message with the same generation ID
 must be refused. Both must hold across leader changes, and an epoch can have any number of messages.
-A Pebble key costs about 3 µs on each replica (`message-storage.md`), and the budget for everything is
-20 µs for each message and replica.
+The budget for everything is 20 µs of CPU for each message and replica, of which storing the message
+itself takes 6 (`message-storage.md`).
 
 ## Options
 

@@ -46,3 +46,11 @@ retried. A refresh waited for the whole queue once for each retry ahead of it.
 Now validation, bars and the reading of missed records happen outside the lock, a request leaves
 the ordinary queue after 1 s with `OVERLOADED`, and tree reads for a stale leaf use the refresh
 workers. `TestOverloadIsShedAndDoesNotDelayARefresh` keeps the case.
+
+A smaller reproduction pins three nodes to one shared core and offers 900 commits and 500 messages a
+second from 400 users, with 10 revocations of 100 groups each. Three alternating runs on a busy machine:
+
+| Version | Slowest revocation of each run | Commits accepted a second |
+|---|---|---|
+| Before | 12.5 s, 15.7 s, 46.0 s | 597, 570, 598 |
+| After | 4.7 s, 4.8 s, 3.6 s | 637, 635, 512 |

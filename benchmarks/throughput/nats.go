@@ -24,7 +24,7 @@ import (
 
 const (
 	natsConfigVariable = "THROUGHPUT_NATS_CONFIG"
-	defaultStreamCount = 3
+	defaultStreamCount = 6 // The fastest; see journal/message-storage.md.
 	natsSampleCount    = 2000
 	natsConfigFormat   = `server_name: node%d
 listen: %q

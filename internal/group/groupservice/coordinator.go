@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/group"
+	"korvel.example/korvel/internal/shard"
 )
 
 const (
@@ -123,18 +124,9 @@ func isUnused(_ group.ID, c *coordinator) bool {
 }
 
 func (s *coordinatorSet) runCleanup(ctx context.Context) {
-	for sleepUnlessCancelled(ctx, cleanupInterval) {
+	for shard.SleepContext(ctx, cleanupInterval) {
 		s.mutex.Lock()
 		maps.DeleteFunc(s.entries, isUnused)
 		s.mutex.Unlock()
-	}
-}
-
-func sleepUnlessCancelled(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
 	}
 }

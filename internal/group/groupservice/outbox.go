@@ -70,7 +70,7 @@ func (s *service) drainOutbox(ctx context.Context, destination shard.ID, queue *
 		var err error
 		if hasMore, err = s.deliverReports(ctx, destination, queue); err != nil {
 			s.config.Logger.Debug("membership reports not delivered", "shard", s.replica.ShardID(), "destination", destination, "error", err)
-			hasMore = sleepUnlessCancelled(ctx, outboxRetryDelay)
+			hasMore = shard.SleepContext(ctx, outboxRetryDelay)
 		}
 	}
 }

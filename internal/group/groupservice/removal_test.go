@@ -111,3 +111,18 @@ func TestRightToRejoin(t *testing.T) {
 		})
 	}
 }
+
+func TestRemoveAndAddInOneCommitKeepsTheMembership(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		healthy, lockedOut := f.members[0], f.members[1]
+		f.evictMember(lockedOut, true)
+		lockedOut.IssueCredential(1)
+		f.commitProposals(healthy, lockedOut.BuildRemove(), lockedOut.BuildAdd())
+		lockedOut.AcceptWelcome(f.requireSuccess(lockedOut, &korvelv1.GetJoinRequest{}).GetJoin())
+		f.requireMembership(lockedOut, korvelv1.Membership_MEMBER, 1)
+		f.requireProposalCount(lockedOut, 0)
+		if removed := f.events[len(f.events)-1].RemovedUsers; len(removed) > 0 {
+			f.Fatalf("the event ends the subscriptions of %v", removed)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/shard"
 )
 
 // runRetention advances the shard's clock by the time that this leader measures, and deletes
@@ -20,7 +21,7 @@ func (s *service) runRetention(ctx context.Context) {
 		s.config.Logger.Error("retention stopped", "shard", s.replica.ShardID(), "error", err)
 		return
 	}
-	for sleepUnlessCancelled(ctx, interval) {
+	for shard.SleepContext(ctx, interval) {
 		expire := &grouppb.Expire{Clock: clock + uint32(interval/time.Second), RetentionSeconds: retentionSeconds}
 		for hasMore := true; hasMore; {
 			result, err := s.proposeCommand(ctx, &grouppb.Command{Body: &grouppb.Command_Expire{Expire: expire}})
