@@ -55,14 +55,7 @@ func TestRevocationSurvivesLostReplies(t *testing.T) {
 	s.createGroups(30)
 	s.requireNoError(phone.Sync(s.ctx))
 	s.stealLaptop()
-	// Connections last a little longer each time, so each step loses a reply before it completes.
-	lifetime := 10 * time.Millisecond
-	stop := s.repeatInBackground(func() error {
-		lifetime += 15 * time.Millisecond
-		time.Sleep(lifetime)
-		phone.Config.Client.Reconnect()
-		return nil
-	})
+	stop := s.interruptConnections(phone)
 	s.revokeUntilProgress(phone, 30)
 	stop()
 	if status := s.verifyRevocation(phone); status.RevocationCount != 1 {
