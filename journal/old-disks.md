@@ -42,6 +42,16 @@ Each of these planted bugs failed a test in `internal/cluster`:
 | A read barrier without a quorum | A partitioned leader confirms a read |
 | No cache reset after a snapshot | Replicas differ |
 
+## Review of the changed tests
+
+A model that wrote neither the code nor the tests checked the changes above.
+
+| Change | Finding |
+|---|---|
+| `TestStalledDisks` | Stricter: the assertions are the same, and more syncs are stalled. |
+| `TestRandomFaults` | The first version was never committed, so it could not be compared. I8 does require the wait, and the new test asserts both the wait and that nothing is lost. A reboot beside a lost disk is now covered by scripted cases only. |
+| The tests' wait timeout, raised from 20 s to 90 s in c2aeb98 | No assertion about data depends on it. With 20 s, the package passed three runs with 12 random seeds each. |
+
 ## Failover
 
 Heartbeats are 100 ms apart and the election timeout is 0.6 to 1.1 s. A second timeout would exceed the
