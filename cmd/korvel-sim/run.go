@@ -9,6 +9,7 @@ import (
 	_ "net/http/pprof" // Served with --pprof-address.
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -92,6 +93,8 @@ func startProfiler(address string) error {
 	if address == "" {
 		return nil
 	}
+	const mutexSampleInterval = 100
+	runtime.SetMutexProfileFraction(mutexSampleInterval)
 	listener, err := net.Listen("tcp", address)
 	if err == nil {
 		go func() { _ = (&http.Server{ReadHeaderTimeout: time.Minute}).Serve(listener) }()

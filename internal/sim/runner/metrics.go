@@ -144,8 +144,13 @@ func (w *worker) readUsage() (u usage) {
 		machine, _ := filesystem.Stat()
 		process, _ := filesystem.Self()
 		processStat, _ := process.Stat()
-		cpu := machine.CPUTotal
-		u = usage{workerSeconds: processStat.CPUTime(), busySeconds: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal, idleSeconds: cpu.Idle + cpu.Iowait}
+		processStatus, _ := process.NewStatus()
+		u.workerSeconds = processStat.CPUTime()
+		for _, index := range processStatus.CpusAllowedList {
+			cpu := machine.CPU[int64(index)]
+			u.busySeconds += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+			u.idleSeconds += cpu.Idle + cpu.Iowait
+		}
 	}
 	if w.cluster != nil {
 		for _, node := range w.cluster.Nodes() {

@@ -2,9 +2,12 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/sim/history"
@@ -105,13 +108,21 @@ func (r *revocation) copyStolenState(ctx context.Context, sessions *stolenSessio
 	r.stolenState, err = stolen.Load(config)
 	ctx, cancel := context.WithTimeout(ctx, r.worker.Workload.Duration.Duration+operationTimeout)
 	defer cancel()
-	for index := max(len(r.Groups)-controlProbeCount, 0); index < len(r.Groups) && err == nil; index++ {
-		group := r.Groups[index]
-		sender := r.findConnectedMember(group)
-		sender.connectionMutex.RLock()
-		r.controlSequences[uint64(group)], err = sender.sendMessage(ctx, sender.Device, r.worker.buildGroupID(group), observe.BuildPlaintext(probeBytes, 0))
-		sender.connectionMutex.RUnlock()
+	var probes errgroup.Group
+	for _, group := range r.Groups[max(len(r.Groups)-controlProbeCount, 0):] {
+		probes.Go(func() error { return r.sendControlProbe(ctx, group) })
 	}
+	return errors.Join(err, probes.Wait())
+}
+
+func (r *revocation) sendControlProbe(ctx context.Context, group int) error {
+	sender := r.findConnectedMember(group)
+	sender.connectionMutex.RLock()
+	defer sender.connectionMutex.RUnlock()
+	sequence, err := sender.sendMessage(ctx, sender.Device, r.worker.buildGroupID(group), observe.BuildPlaintext(probeBytes, 0))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.controlSequences[uint64(group)] = sequence
 	return err
 }
 
