@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -40,9 +41,10 @@ func NewDevelopmentConfig(issuerURL string) Config {
 
 // DevelopmentIssuer is an OIDC provider that issues a token for any user name without a password.
 type DevelopmentIssuer struct {
-	url    string
-	server *http.Server
-	signer jose.Signer
+	url     string
+	server  *http.Server
+	serving sync.WaitGroup
+	signer  jose.Signer
 	// codes maps an authorization code to the parameters of its authorization request.
 	codes *lru.Cache[string, url.Values]
 }
@@ -77,15 +79,18 @@ func StartDevelopmentIssuerWithKey(listenAddress string, privateKey ed25519.Priv
 	}
 	issuer.url = "http://" + listener.Addr().String()
 	issuer.server = &http.Server{Handler: issuer.buildHandler(key.Public()), ReadHeaderTimeout: time.Minute}
-	go func() { _ = issuer.server.Serve(listener) }() // Serve returns ErrServerClosed after Close.
+	issuer.serving.Go(func() { _ = issuer.server.Serve(listener) }) // Serve returns ErrServerClosed after Close.
 	return issuer, nil
 }
 
 // URL returns the issuer URL.
 func (i *DevelopmentIssuer) URL() string { return i.url }
 
-// Close stops the HTTP server.
-func (i *DevelopmentIssuer) Close() error { return i.server.Close() }
+// Close stops the HTTP server and returns when its port is free.
+func (i *DevelopmentIssuer) Close() error {
+	defer i.serving.Wait() // if Serve has not started yet, only Serve closes the listener
+	return i.server.Close()
+}
 
 // IssueToken returns an ID token for user with the given nonce.
 func (i *DevelopmentIssuer) IssueToken(user, nonce string) (string, error) {
