@@ -4,11 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"korvel.example/korvel/internal/deployment"
 	"korvel.example/korvel/internal/node"
@@ -33,26 +30,6 @@ type Node struct {
 	isClosed bool
 	// pastUsage holds the CPU time of earlier processes and the highest RSS seen.
 	pastUsage Usage
-}
-
-// Ports are below every common ephemeral range, so no outgoing connection takes that of a stopped node.
-const firstPort, portCount = 10000, 6384
-
-var (
-	portOffset         = rand.Int64N(portCount)
-	allocatedPortCount atomic.Int64
-)
-
-// allocateAddress returns a free loopback address. If none is free, listening on the result fails.
-func allocateAddress() (address string) {
-	for range portCount {
-		address = fmt.Sprintf("127.0.0.1:%d", firstPort+(portOffset+allocatedPortCount.Add(1))%portCount)
-		if listener, err := net.Listen("tcp", address); err == nil {
-			_ = listener.Close()
-			break
-		}
-	}
-	return address
 }
 
 // appendNode assigns the next ID, its paths, and its earlier or new addresses.

@@ -100,7 +100,9 @@ func (n *Node) superviseProcess(p *childProcess, started chan<- error) {
 	// Linux sends the parent-death signal when the thread that started the child exits.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	portMutex.Lock()
 	err := p.command.Start()
+	portMutex.Unlock()
 	if started <- err; err != nil {
 		return
 	}
