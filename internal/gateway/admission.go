@@ -106,10 +106,12 @@ func (a *admission) findExhaustedScope(p permit, hasPriority bool) string {
 func (p permit) release() { p.addUsage(-p.cost) }
 
 func (p permit) addUsage(delta int64) {
-	for _, scope := range [...]*usage{p.node, p.session, &p.shard.usage, p.group} {
-		if scope != nil {
-			scope.Add(delta)
-		}
+	p.node.Add(delta)
+	p.session.Add(delta)
+	// One large request must not fill a small window.
+	delta = min(max(delta, -maxWindowCostBytes), maxWindowCostBytes)
+	if p.shard.usage.Add(delta); p.group != nil {
+		p.group.Add(delta)
 	}
 }
 

@@ -151,3 +151,26 @@ func TestOverloadKeepsSharedQueueShort(t *testing.T) {
 		}
 	})
 }
+
+func TestWindowRecoversAfterCongestion(t *testing.T) {
+	a := &admission{maxBytes: Limits{}.WithDefaults().MaxRequestBytes}
+	w := a.addWindow(otherLatencyTarget)
+	runIntervals := func(latency time.Duration, usage int64) int64 {
+		for range 12 {
+			w.usage.Store(usage)
+			now := readClock()
+			w.recordCompletion(now, now+latency)
+			w.adjustLimit(a.getMaxWindowBytes())
+		}
+		return w.limit.Load()
+	}
+	if limit := runIntervals(time.Second, maxWindowCostBytes); limit != a.getMaxWindowBytes() {
+		t.Errorf("single slow requests reduced the limit to %d", limit)
+	}
+	if limit := runIntervals(time.Second, minWindowBytes); limit != minWindowBytes {
+		t.Errorf("the limit under congestion is %d, expected %d", limit, minWindowBytes)
+	}
+	if limit := runIntervals(0, minWindowBytes); limit != a.getMaxWindowBytes() {
+		t.Errorf("the limit after congestion is %d, expected %d", limit, a.getMaxWindowBytes())
+	}
+}

@@ -173,6 +173,9 @@ func wrapWithLock[In, Out any](b *backend, serve func(In) Out) func(context.Cont
 
 func (b *backend) serveDevice(request *servicepb.DeviceRequest) *korvelv1.Response {
 	b.served = append(b.served, request)
+	if request.Request.GetFetch() != nil {
+		return buildLargeFetchResponse()
+	}
 	return &korvelv1.Response{Body: &korvelv1.Response_Send{Send: &korvelv1.SendResponse{Sequence: uint64(len(b.served))}}}
 }
 

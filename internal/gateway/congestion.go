@@ -15,13 +15,14 @@ const (
 	// A shard is congested when most requests take longer than their target.
 	sendLatencyTarget  = 150 * time.Millisecond
 	otherLatencyTarget = 400 * time.Millisecond
+	maxWindowCostBytes = 2 * requestOverheadBytes
 	minWindowBytes     = 16 * requestOverheadBytes
 	// The retry delay is retryDelayPerRefusal for each refusal per admission, within its bounds.
 	retryDelayPerRefusal = time.Second
 	minRetryDelay        = servicepb.OverloadRetryMilliseconds * time.Millisecond
 	// minAdmissionRate, per interval, keeps a few refusals on an idle node from raising the delay.
 	minAdmissionRate = 100
-	maxRetryDelay    = 10 * time.Second
+	maxRetryDelay    = 3 * time.Second
 )
 
 // window limits one class of ordinary requests to one shard. It shrinks while they are slow, so the
@@ -66,12 +67,14 @@ func (w *window) adjustLimit(maximum int64) {
 	fastCount, mediumCount, slowCount := w.fastCount.Swap(0), w.mediumCount.Swap(0), w.slowCount.Swap(0)
 	limit := w.limit.Load()
 	switch usage := w.usage.Load(); {
+	case usage <= minWindowBytes/2:
+		limit *= 2 // whatever is slow, this window has no queue
 	case slowCount > fastCount+mediumCount:
 		limit = min(limit, usage) / 2
 		w.decreaseTime.Store(int64(readClock()))
-	case fastCount > mediumCount+slowCount, usage == 0:
+	case fastCount > mediumCount+slowCount:
 		limit *= 2
-	case mediumCount > slowCount:
+	case fastCount+mediumCount > 0:
 		limit += limit / 16
 	}
 	w.limit.Store(min(max(limit, minWindowBytes), maximum))

@@ -140,9 +140,6 @@ type groupUpdate struct {
 
 func newGroupUpdate(id groupID, head uint64, records []*korvelv1.Record) groupUpdate {
 	update := korvelv1.GroupUpdate{GroupId: id[:], HeadSequence: head, Records: records}
-	if update.SizeVT() > maxPushedRecordBytes {
-		update.Records = nil
-	}
 	isUrgent := len(update.Records) == 0 || records[0].Kind != korvelv1.Record_MESSAGE
 	return groupUpdate{id, head, isUrgent, encodeMessage(&update)}
 }

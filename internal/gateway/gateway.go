@@ -47,6 +47,7 @@ type Gateway struct {
 	buildHello func() *korvelv1.Hello
 	limits     Limits
 	pushDelay  pushDelay
+	chunks     *chunkCache
 	metrics    *metrics
 
 	// Indexed by shard index.
@@ -80,7 +81,7 @@ func Start(config Config) *Gateway {
 	g.admission.maxBytes, g.admission.seed = g.limits.MaxRequestBytes, maphash.MakeSeed()
 	g.sessionSetupWindow = g.admission.addWindow(0)
 	g.unlimitedWindow.limit.Store(2 * g.limits.MaxRequestBytes)
-	g.metrics = newMetrics()
+	g.metrics, g.chunks = newMetrics(), newChunkCache()
 	g.generation.Store(newConnectionGeneration())
 	for _, id := range g.layout.ListShards(shard.KindAccount) {
 		l := &lease{gateway: g, id: id, wake: make(wakeSignal, 1), sessions: map[string][]*session{}}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxPushedRecordBytes is the size above which devices get a notification instead of records.
+	// maxPushedRecordBytes is the size above which a single device gets a notification instead of records.
 	maxPushedRecordBytes = 64 << 10
 	// maxEarlyEvents bounds the events of one group that wait for a head comparison.
 	maxEarlyEvents = 64
@@ -245,7 +245,12 @@ func (t *groupTable) fanOut(sessions []*session, id groupID, head uint64, record
 		for count < len(sessions) && sessions[count].connection == connection {
 			count++
 		}
-		connection.outbox.pushGroupUpdate(update, sessions[:count], now)
+		// Sessions that share a connection share one copy, where each would fetch its own.
+		if len(update.encoded) <= maxPushedRecordBytes || count > 1 && connection.outbox.hasSpaceForLargePush(len(update.encoded)) {
+			connection.outbox.pushGroupUpdate(update, sessions[:count], now)
+		} else {
+			connection.outbox.pushGroupUpdate(newGroupUpdate(id, head, nil), sessions[:count], now)
+		}
 		sessions = sessions[count:]
 	}
 }

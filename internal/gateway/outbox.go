@@ -55,6 +55,11 @@ func (o *outbox) exceedsBacklog(limit int64) bool {
 	return byteCount > limit || byteCount > limit/backlogDivisor && gateway.outputBytes.Load() > gateway.limits.MaxOutputBytes
 }
 
+func (o *outbox) hasSpaceForLargePush(byteCount int) bool {
+	gateway := o.connection.gateway
+	return byteCount <= pushBacklogBytes && gateway.outputBytes.Load() < gateway.limits.MaxOutputBytes/2
+}
+
 func (o *outbox) sendResponse(id uint64, response []byte) {
 	var buffer [16]byte
 	o.sendField(fieldResponses, response, appendVarintField(buffer[:0], fieldResponseID, id))

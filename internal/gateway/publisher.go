@@ -84,6 +84,7 @@ type publishingService struct {
 	shard.Service
 	id     shard.ID
 	router shard.Router
+	chunks chunkSender
 
 	mutex   sync.Mutex
 	streams map[shard.NodeID]*pushStream
@@ -103,10 +104,33 @@ type pushStream struct {
 
 // HandleRequest implements shard.Service.
 func (s *publishingService) HandleRequest(request shard.Request) {
-	if request.Method != servicepb.MethodSubscribe {
+	switch request.Method {
+	case servicepb.MethodSubscribe:
+		s.serveStreamRequest(request)
+	case servicepb.MethodChunkedRequest, servicepb.MethodChunkedRetry:
+		s.serveChunkedRequest(request)
+	default:
 		s.Service.HandleRequest(request)
-		return
 	}
+}
+
+func (s *publishingService) serveChunkedRequest(request shard.Request) {
+	inner := request
+	inner.Method = servicepb.MethodDeviceRequest
+	inner.Reply = func(response []byte, err error) {
+		switch {
+		case err != nil:
+			request.Reply(nil, err)
+		case len(response) < minChunkBytes || request.From == s.router.NodeID():
+			request.Reply(encodeMessage(&servicepb.ChunkedResponse{Chunks: []*servicepb.Chunk{{Data: response}}}), nil)
+		default:
+			go s.chunks.sendResponse(request, response)
+		}
+	}
+	s.Service.HandleRequest(inner)
+}
+
+func (s *publishingService) serveStreamRequest(request shard.Request) {
 	go updateStream.Serve(request, func(input *servicepb.StreamRequest, reply func(*servicepb.StreamResponse, error)) {
 		isOpen := s.applyStreamRequest(request.Context, request.From, input)
 		if !isOpen || len(input.Subscribe.GetTopics()) == 0 {

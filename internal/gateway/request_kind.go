@@ -41,6 +41,8 @@ type requestKind struct {
 	// outlivesSession marks a response that is sent even after its session ended, because it holds
 	// no record from after the request.
 	outlivesSession bool
+	// isChunked marks a response whose large fields other devices read too.
+	isChunked bool
 	// waitsInShard marks a long poll.
 	waitsInShard bool
 }
@@ -67,13 +69,13 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "count_key_packages", destination: destinationOwnAccount},
 
 	{name: "send", destination: destinationGroup, maxBytes: messageRequestBytes, outlivesSession: true},
-	{name: "commit", destination: destinationGroup, maxBytes: largeRequestBytes},
+	{name: "commit", destination: destinationGroup, isChunked: true, maxBytes: largeRequestBytes},
 	{name: "create_group", destination: destinationGroup},
-	{name: "propose_update", destination: destinationGroup},
-	{name: "fetch", destination: destinationGroup},
-	{name: "get_join", destination: destinationGroup},
-	{name: "get_tree", destination: destinationGroup},
-	{name: "get_group_info", destination: destinationGroup},
+	{name: "propose_update", destination: destinationGroup, isChunked: true},
+	{name: "fetch", destination: destinationGroup, isChunked: true},
+	{name: "get_join", destination: destinationGroup, isChunked: true},
+	{name: "get_tree", destination: destinationGroup, isChunked: true},
+	{name: "get_group_info", destination: destinationGroup, isChunked: true},
 	{name: "publish_group_info", destination: destinationGroup},
 	{name: "leave", destination: destinationGroup},
 	{name: "cancel_rejoin", destination: destinationGroup},

@@ -88,7 +88,25 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 	c.encoded = nil
 	// The gateway's context keeps the permit until the shard answers, even if the client disconnects.
 	g := s.connection.gateway
-	g.router.CallAsync(g.ctx, c.shardID, servicepb.MethodDeviceRequest, payload, c.handleReply)
+	if c.kind.isChunked {
+		c.sendChunkedRequest(servicepb.MethodChunkedRequest, payload)
+	} else {
+		g.router.CallAsync(g.ctx, c.shardID, servicepb.MethodDeviceRequest, payload, c.handleReply)
+	}
+}
+
+func (c *forwardedCall) sendChunkedRequest(method shard.Method, payload []byte) {
+	g := c.session.connection.gateway
+	g.router.CallAsync(g.ctx, c.shardID, method, payload, func(reply []byte, err error) {
+		switch response, isComplete := g.chunks.joinChunks(reply); {
+		case method == servicepb.MethodChunkedRetry && (err != nil || !isComplete):
+			c.withholdResponse(korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "a part of it could not be read from shard %s", c.shardID))
+		case err != nil || isComplete:
+			c.handleReply(response, err)
+		default:
+			c.sendChunkedRequest(servicepb.MethodChunkedRetry, payload)
+		}
+	})
 }
 
 func (c *forwardedCall) handleReply(response []byte, err error) {

@@ -30,7 +30,7 @@ import (
 
 const (
 	drainTimeout        = 3 * time.Second
-	defaultMaxPushDelay = 180 * time.Millisecond
+	defaultMaxPushDelay = 20 * time.Millisecond
 )
 
 // node is a running delivery node.

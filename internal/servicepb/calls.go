@@ -24,6 +24,10 @@ const (
 	MethodResolveJoin
 	MethodEvict
 	MethodSubscribe
+	// MethodChunkedRequest is MethodDeviceRequest with a ChunkedResponse as its reply.
+	MethodChunkedRequest
+	// MethodChunkedRetry is MethodChunkedRequest with the data of every chunk.
+	MethodChunkedRetry
 
 	// FirstServiceMethod is the lowest value for a method that a service defines for itself.
 	FirstServiceMethod shard.Method = 32

@@ -1439,6 +1439,104 @@ func (x *Push) GetAccountUpdate() *v1.AccountUpdate {
 	return nil
 }
 
+// ChunkedResponse is an encoded korvel.v1.Response: the concatenation of its chunks.
+type ChunkedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chunks        []*Chunk               `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkedResponse) Reset() {
+	*x = ChunkedResponse{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkedResponse) ProtoMessage() {}
+
+func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkedResponse.ProtoReflect.Descriptor instead.
+func (*ChunkedResponse) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ChunkedResponse) GetChunks() []*Chunk {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+// Chunk has a digest if it is large, and no data if the leader already sent it to the gateway.
+type Chunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Chunk) Reset() {
+	*x = Chunk{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Chunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Chunk) ProtoMessage() {}
+
+func (x *Chunk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
+func (*Chunk) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Chunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Chunk) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 var File_internal_servicepb_service_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_service_proto_rawDesc = "" +
@@ -1542,7 +1640,12 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"pushNumber\x12=\n" +
 	"\fgroup_events\x18\x04 \x03(\v2\x1a.korvel.service.GroupEventR\vgroupEvents\x12\x12\n" +
 	"\x04user\x18\x05 \x01(\tR\x04user\x12?\n" +
-	"\x0eaccount_update\x18\x06 \x01(\v2\x18.korvel.v1.AccountUpdateR\raccountUpdateB*Z(korvel.example/korvel/internal/servicepbb\x06proto3"
+	"\x0eaccount_update\x18\x06 \x01(\v2\x18.korvel.v1.AccountUpdateR\raccountUpdate\"@\n" +
+	"\x0fChunkedResponse\x12-\n" +
+	"\x06chunks\x18\x01 \x03(\v2\x15.korvel.service.ChunkR\x06chunks\"3\n" +
+	"\x05Chunk\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digestB*Z(korvel.example/korvel/internal/servicepbb\x06proto3"
 
 var (
 	file_internal_servicepb_service_proto_rawDescOnce sync.Once
@@ -1556,7 +1659,7 @@ func file_internal_servicepb_service_proto_rawDescGZIP() []byte {
 	return file_internal_servicepb_service_proto_rawDescData
 }
 
-var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_servicepb_service_proto_goTypes = []any{
 	(*Caller)(nil),              // 0: korvel.service.Caller
 	(*DeviceRequest)(nil),       // 1: korvel.service.DeviceRequest
@@ -1582,38 +1685,41 @@ var file_internal_servicepb_service_proto_goTypes = []any{
 	(*StreamRequest)(nil),       // 21: korvel.service.StreamRequest
 	(*StreamResponse)(nil),      // 22: korvel.service.StreamResponse
 	(*Push)(nil),                // 23: korvel.service.Push
-	(*v1.Request)(nil),          // 24: korvel.v1.Request
-	(*v1.Error)(nil),            // 25: korvel.v1.Error
-	(*v1.Membership)(nil),       // 26: korvel.v1.Membership
-	(*v1.Record)(nil),           // 27: korvel.v1.Record
-	(v1.Device_State)(0),        // 28: korvel.v1.Device.State
-	(*v1.AccountUpdate)(nil),    // 29: korvel.v1.AccountUpdate
+	(*ChunkedResponse)(nil),     // 24: korvel.service.ChunkedResponse
+	(*Chunk)(nil),               // 25: korvel.service.Chunk
+	(*v1.Request)(nil),          // 26: korvel.v1.Request
+	(*v1.Error)(nil),            // 27: korvel.v1.Error
+	(*v1.Membership)(nil),       // 28: korvel.v1.Membership
+	(*v1.Record)(nil),           // 29: korvel.v1.Record
+	(v1.Device_State)(0),        // 30: korvel.v1.Device.State
+	(*v1.AccountUpdate)(nil),    // 31: korvel.v1.AccountUpdate
 }
 var file_internal_servicepb_service_proto_depIdxs = []int32{
 	0,  // 0: korvel.service.DeviceRequest.caller:type_name -> korvel.service.Caller
-	24, // 1: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
+	26, // 1: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
 	2,  // 2: korvel.service.PrepareJoin.attempt:type_name -> korvel.service.JoinAttempt
 	3,  // 3: korvel.service.PrepareJoinRequest.joins:type_name -> korvel.service.PrepareJoin
-	25, // 4: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
-	26, // 5: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
+	27, // 4: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
+	28, // 5: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
 	2,  // 6: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
 	6,  // 7: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
 	2,  // 8: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
-	27, // 9: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
+	29, // 9: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
 	12, // 10: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
-	25, // 11: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
-	28, // 12: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
+	27, // 11: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
+	30, // 12: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
 	15, // 13: korvel.service.HeadsRequest.topics:type_name -> korvel.service.Topic
 	18, // 14: korvel.service.HeadsResponse.groups:type_name -> korvel.service.GroupHead
-	29, // 15: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
+	31, // 15: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
 	16, // 16: korvel.service.StreamRequest.subscribe:type_name -> korvel.service.HeadsRequest
 	10, // 17: korvel.service.Push.group_events:type_name -> korvel.service.GroupEvent
-	29, // 18: korvel.service.Push.account_update:type_name -> korvel.v1.AccountUpdate
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	31, // 18: korvel.service.Push.account_update:type_name -> korvel.v1.AccountUpdate
+	25, // 19: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_service_proto_init() }
@@ -1627,7 +1733,7 @@ func file_internal_servicepb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_servicepb_service_proto_rawDesc), len(file_internal_servicepb_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
