@@ -23,7 +23,7 @@ for the rest), doubles when most take under a quarter of it, and otherwise grows
 admitted before a decrease do not count, so one failover halves a window once. Messages and commits have
 separate windows because fast messages would hide a queue of commits.
 
-Refusing costs CPU as well, so the retry delay follows the ratio of refusals to admissions, up to 10 s. That
+Refusing costs CPU as well, so the retry delay follows the ratio of refusals to admissions, up to 3 s. That
 made it matter that a sibling has priority from its first refresh. Priority used to arrive by push or lease
 grant, which the reply to Revoke can overtake. Now that reply grants it too.
 
@@ -46,6 +46,19 @@ backlog now waits in the clients.
 
 In a model on a virtual clock (`TestOverloadKeepsSharedQueueShort`), three times the capacity is offered for
 10 s. The server stays fully busy, and its queue peaks at 0.62 s.
+
+## One large commit
+
+`workloads/phones.toml` on separate machines then failed differently. A 411 KB commit in a group of 5,000 was announced
+instead of pushed, and 3,500 devices each fetched it from the leader: 1.4 GB on the links between nodes. 700,000
+requests were shed and 3,885 SDK calls failed while the CPUs were idle. The windows made it worse. A single slow request
+could take one to its minimum, a single large one then filled it, and refused clients stayed away for 10 s.
+
+- A field of 16 KiB or more now goes to a gateway once, and afterwards as a digest. Answering fetches from the gateway's
+  own copy would save the call too, but would give up linearizable reads and would not cover trees or conflicts.
+- A connection with several subscribed sessions is pushed one copy.
+- A window that is nearly empty grows whatever the latency, a request costs it at most 8 KiB, and the retry delay is
+  at most 3 s.
 
 ## Known cost
 

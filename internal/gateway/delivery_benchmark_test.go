@@ -31,7 +31,7 @@ var (
 	deviceCount     = flag.Int("devices", 10_000, "connections of BenchmarkDelivery")
 	gatewayCount    = flag.Int("gateways", 16, "gateways that share each group's online devices")
 	deliveryRate    = flag.Float64("rate", 2.8, "deliveries per second and device")
-	benchmarkDelay  = flag.Duration("push-delay", 180*time.Millisecond, "Config.MaxPushDelay")
+	benchmarkDelay  = flag.Duration("push-delay", 20*time.Millisecond, "Config.MaxPushDelay")
 	deliveryProfile = flag.String("delivery-profile", "", "file for the CPU profile of the measured phase")
 )
 

@@ -18,7 +18,7 @@ const (
 )
 
 // pushDelay is the time for which a push waits for others to the same connection. A write costs
-// over ten times as much as one more record in it, so the delay grows with the node's write rate.
+// much more than one more record in it, so the delay grows with the node's write rate.
 // It is negligible on a lightly loaded node. See journal/push-transport.md.
 type pushDelay struct {
 	writeCount atomic.Int64
