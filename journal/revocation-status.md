@@ -50,3 +50,10 @@ A commit that loses its epoch is rebuilt with the same KeyPackages, often before
   65,536 credential epochs and needs only to be higher.
 - **Filling the log.** The first version made a returning sibling download up to 64 MB of the thief's records before it saw the
   revocation: 10 s at 50 Mbit/s. A second model found this in review. An update now carries at most 1 MiB of each kind from revoked devices.
+
+## Expiry must not trust the clock
+
+The first version deleted a used KeyPackage's row at its expiry and relied on the lifetime check to refuse a replayed upload. A second
+model's test broke that: a clock jumps forward, the row is deleted, the clock is corrected, and the replay returns a used package to the
+pool. The account now stores the highest expiry that it has deleted and refuses packages at or below it. Such a jump still empties the
+pool, so the current last-resort package is exempt from deletion.

@@ -2,6 +2,7 @@ package account
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"korvel.example/korvel/internal/account/accountpb"
 	"korvel.example/korvel/internal/shard"
@@ -47,7 +48,7 @@ func (t *transaction) expireRows() {
 		case expiry.Tombstone != nil:
 			e.deleteTombstone(expiry.Tombstone)
 		default:
-			e.deleteExpiredKeyPackages(expiry.KeyPackageRefs)
+			e.deleteExpiredKeyPackages(expiry.KeyPackageRefs, int64(binary.BigEndian.Uint64(keys[index][1:])))
 		}
 	}
 }

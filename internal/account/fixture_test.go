@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"korvel.example/korvel/internal/account/accountpb"
@@ -149,7 +150,7 @@ func (f *fixture) confirmLeases() {
 func (f *fixture) uploadKeyPackages(revocationCount uint64, refs ...string) *Result {
 	upload := &accountpb.Upload{Upload: fmt.Append(nil, refs), RevocationCount: revocationCount}
 	for _, ref := range refs {
-		row := &accountpb.KeyPackageRow{KeyPackage: []byte(ref), LastResort: ref == lastResortRef, ExpiryUnixMs: f.unixMs + keyPackageLifetimeMs}
+		row := &accountpb.KeyPackageRow{KeyPackage: []byte(ref), LastResort: strings.HasPrefix(ref, lastResortRef), ExpiryUnixMs: f.unixMs + keyPackageLifetimeMs}
 		upload.Entries = append(upload.Entries, &accountpb.Upload_Entry{Ref: []byte(ref), Row: row})
 	}
 	return f.applyCommand("phone", &accountpb.Command{Body: &accountpb.Command_Upload{Upload: upload}})

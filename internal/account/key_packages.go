@@ -1,6 +1,7 @@
 package account
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 
@@ -24,7 +25,7 @@ func (e *editor) getKeyPackage(ref []byte) *accountpb.KeyPackageRow {
 }
 
 // uploadKeyPackages never returns a package to the pool: its row outlives its use until the
-// package expires or becomes stale, and either of those refuses a replayed upload.
+// package becomes stale or DeletedExpiryUnixMs covers it. Neither is undone by a clock jump.
 func (e *editor) uploadKeyPackages(upload *accountpb.Upload) error {
 	if err := cmp.Or(e.checkCaller(), checkCredentialCount(upload.RevocationCount, e.RevocationCount)); err != nil {
 		return err
@@ -33,6 +34,8 @@ func (e *editor) uploadKeyPackages(upload *accountpb.Upload) error {
 	for _, entry := range upload.Entries {
 		if e.hasRow(tableKeyPackage, entry.Ref) {
 			knownCount++
+		} else if entry.Row.ExpiryUnixMs <= e.DeletedExpiryUnixMs {
+			return korvelv1.Errorf(korvelv1.Error_EXPIRED, "KeyPackage %x expires no later than one that the service has deleted as expired", entry.Ref)
 		}
 	}
 	switch poolSize := int(e.PoolEnd - e.PoolStart); {
@@ -47,7 +50,7 @@ func (e *editor) uploadKeyPackages(upload *accountpb.Upload) error {
 	for _, entry := range upload.Entries {
 		e.setRow(tableKeyPackage, entry.Ref, entry.Row)
 		if entry.Row.LastResort {
-			e.LastResortRef, e.LastResortExpiryUnixMs = entry.Ref, entry.Row.ExpiryUnixMs
+			e.replaceLastResort(entry)
 		} else {
 			e.store.Set(tablePool.buildUserKey(e.user, encodeUint64(e.PoolEnd)), entry.Ref)
 			e.PoolEnd++
@@ -57,6 +60,13 @@ func (e *editor) uploadKeyPackages(upload *accountpb.Upload) error {
 	e.scheduleExpiry(expiryUnixMs, expiry)
 	e.appendRecord(&korvelv1.AccountRecord{Kind: korvelv1.AccountRecord_KEY_PACKAGE_UPLOAD, Body: upload.Upload})
 	return nil
+}
+
+func (e *editor) replaceLastResort(entry *accountpb.Upload_Entry) {
+	if len(e.LastResortRef) > 0 && e.LastResortExpiryUnixMs <= e.DeletedExpiryUnixMs {
+		e.deleteRow(tableKeyPackage, e.LastResortRef)
+	}
+	e.LastResortRef, e.LastResortExpiryUnixMs = entry.Ref, entry.Row.ExpiryUnixMs
 }
 
 // claimKeyPackage runs on the claimed user's account. The caller belongs to any account.
@@ -114,9 +124,16 @@ func (e *editor) dropPoolHead() {
 	e.markVisibleChange()
 }
 
-func (e *editor) deleteExpiredKeyPackages(refs [][]byte) {
+// deleteExpiredKeyPackages keeps the current last-resort package, which an offline user could not
+// replace after a wrong clock is corrected.
+func (e *editor) deleteExpiredKeyPackages(refs [][]byte, expiryUnixMs int64) {
 	for _, ref := range refs {
-		if row := e.getKeyPackage(ref); row != nil {
+		row := e.getKeyPackage(ref)
+		if row == nil {
+			continue
+		}
+		e.DeletedExpiryUnixMs, e.isModified = max(e.DeletedExpiryUnixMs, expiryUnixMs), true
+		if !bytes.Equal(ref, e.LastResortRef) {
 			e.deleteRow(tableKeyPackage, ref)
 			e.deleteRow(tableClaim, row.ClaimDigest)
 		}
@@ -127,10 +144,6 @@ func (e *editor) deleteExpiredKeyPackages(refs [][]byte) {
 		}
 		e.dropPoolHead()
 	}
-	if len(e.LastResortRef) > 0 && !e.hasRow(tableKeyPackage, e.LastResortRef) {
-		e.LastResortRef, e.LastResortExpiryUnixMs = nil, 0
-		e.markVisibleChange()
-	}
 }
 
 // voidKeyPackages deletes every package: unclaimed, claimed and last resort (P2).
@@ -138,5 +151,5 @@ func (e *editor) voidKeyPackages() {
 	for _, t := range []table{tableKeyPackage, tablePool, tableClaim} {
 		deletePrefix(e.store, t.buildUserKey(e.user, nil))
 	}
-	e.PoolStart, e.LastResortRef, e.LastResortExpiryUnixMs = e.PoolEnd, nil, 0
+	e.PoolStart, e.LastResortRef, e.LastResortExpiryUnixMs, e.DeletedExpiryUnixMs = e.PoolEnd, nil, 0, 0
 }

@@ -73,6 +73,8 @@ func TestExpiredKeyPackagesAreSkippedAndDeleted(t *testing.T) {
 	f.unixMs += 30 * dayMs
 	f.requireClaim("2", "c")
 	f.advanceDays(60)
-	requireEqual(t, "KeyPackage rows", f.countRows(tableKeyPackage, tablePool, tableClaim, tableExpiry), 0)
+	requireEqual(t, "rows, the last-resort package included", f.countRows(tableKeyPackage, tablePool, tableClaim, tableExpiry), 1)
+	f.requireSuccess(f.uploadKeyPackages(0, lastResortRef+" replacement"))
+	requireEqual(t, "KeyPackage rows after its replacement", f.countRows(tableKeyPackage), 1)
 	requireEqual(t, "key_package_count", BuildHead(f.getAccount(), f.unixMs).KeyPackageCount, 0)
 }

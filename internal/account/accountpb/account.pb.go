@@ -126,8 +126,10 @@ type Account struct {
 	PoolEnd                uint64 `protobuf:"varint,18,opt,name=pool_end,json=poolEnd,proto3" json:"pool_end,omitempty"`
 	LastResortRef          []byte `protobuf:"bytes,19,opt,name=last_resort_ref,json=lastResortRef,proto3" json:"last_resort_ref,omitempty"`
 	LastResortExpiryUnixMs int64  `protobuf:"varint,20,opt,name=last_resort_expiry_unix_ms,json=lastResortExpiryUnixMs,proto3" json:"last_resort_expiry_unix_ms,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The rows of KeyPackages that expire up to this time may have been deleted.
+	DeletedExpiryUnixMs int64 `protobuf:"varint,21,opt,name=deleted_expiry_unix_ms,json=deletedExpiryUnixMs,proto3" json:"deleted_expiry_unix_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -296,6 +298,13 @@ func (x *Account) GetLastResortRef() []byte {
 func (x *Account) GetLastResortExpiryUnixMs() int64 {
 	if x != nil {
 		return x.LastResortExpiryUnixMs
+	}
+	return 0
+}
+
+func (x *Account) GetDeletedExpiryUnixMs() int64 {
+	if x != nil {
+		return x.DeletedExpiryUnixMs
 	}
 	return 0
 }
@@ -1690,7 +1699,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\flease_cursor\x18\x02 \x01(\x04R\vleaseCursor\x12)\n" +
 	"\x10confirmed_cursor\x18\x03 \x01(\x04R\x0fconfirmedCursor\x12\x1f\n" +
 	"\vaudit_count\x18\x04 \x01(\x04R\n" +
-	"auditCount\"\xc9\x06\n" +
+	"auditCount\"\xfe\x06\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
 	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12%\n" +
@@ -1714,7 +1723,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"pool_start\x18\x11 \x01(\x04R\tpoolStart\x12\x19\n" +
 	"\bpool_end\x18\x12 \x01(\x04R\apoolEnd\x12&\n" +
 	"\x0flast_resort_ref\x18\x13 \x01(\fR\rlastResortRef\x12:\n" +
-	"\x1alast_resort_expiry_unix_ms\x18\x14 \x01(\x03R\x16lastResortExpiryUnixMs\"G\n" +
+	"\x1alast_resort_expiry_unix_ms\x18\x14 \x01(\x03R\x16lastResortExpiryUnixMs\x123\n" +
+	"\x16deleted_expiry_unix_ms\x18\x15 \x01(\x03R\x13deletedExpiryUnixMs\"G\n" +
 	"\x06Bucket\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\"v\n" +

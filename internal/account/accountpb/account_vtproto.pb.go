@@ -59,6 +59,7 @@ func (m *Account) CloneVT() *Account {
 	r.PoolStart = m.PoolStart
 	r.PoolEnd = m.PoolEnd
 	r.LastResortExpiryUnixMs = m.LastResortExpiryUnixMs
+	r.DeletedExpiryUnixMs = m.DeletedExpiryUnixMs
 	if rhs := m.ActiveKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -865,6 +866,13 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeletedExpiryUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedExpiryUnixMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.LastResortExpiryUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastResortExpiryUnixMs))
@@ -2597,6 +2605,9 @@ func (m *Account) SizeVT() (n int) {
 	if m.LastResortExpiryUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastResortExpiryUnixMs))
 	}
+	if m.DeletedExpiryUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletedExpiryUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3884,6 +3895,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastResortExpiryUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedExpiryUnixMs", wireType)
+			}
+			m.DeletedExpiryUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedExpiryUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
