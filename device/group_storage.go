@@ -92,28 +92,31 @@ func (g *group) cacheState() {
 	// Two candidates per insertion let the list shrink again after busy groups have kept it long.
 	for range min(len(c.groups)+1-g.device.config.MaxLoadedGroups, 2) {
 		oldest := c.groups[0]
-		if c.groups = c.groups[1:]; !oldest.tryUnload() {
+		if c.groups = c.groups[1:]; !oldest.tryUnload(false) {
 			c.groups = append(c.groups, oldest)
 		}
 	}
 	g.isCached, c.groups = true, append(c.groups, g)
 }
 
-func (g *group) tryUnload() bool {
-	if !g.stateMutex.TryLock() {
+// tryUnload frees the state unless it is in use. staysListed reports that stateCache keeps its entry.
+func (g *group) tryUnload(staysListed bool) bool {
+	if g.device.writer == nil || !g.stateMutex.TryLock() {
 		return false
 	}
 	defer g.stateMutex.Unlock()
-	if g.state.pendingCommit == nil && g.state.proposed == nil {
-		g.state, g.isCached = groupState{}, false
+	if g.state.pendingCommit != nil || g.state.proposed != nil {
+		return false
 	}
-	return !g.isCached
+	g.state, g.isCached = groupState{}, staysListed && g.isCached
+	return true
 }
 
-func (d *Device) isStateCacheFull() bool {
-	d.stateCache.mutex.Lock()
-	defer d.stateCache.mutex.Unlock()
-	return len(d.stateCache.groups) >= d.config.MaxLoadedGroups
+// isUnloaded reports that the state is only in the store.
+func (g *group) isUnloaded() bool {
+	g.stateMutex.Lock()
+	defer g.stateMutex.Unlock()
+	return g.device.writer != nil && g.state.mls == nil
 }
 
 func (g *group) loadState() error {

@@ -143,6 +143,7 @@ func (g *group) refreshLeaf(ctx context.Context) error {
 		return err
 	}
 	attemptCtx, failureCount := withPriority(ctx, priorityRefresh), 0
+	wasUnloaded := g.isUnloaded()
 	var result attemptResult
 	d.retry(ctx, func(ctx context.Context) (err error) {
 		for err == nil && d.refresher.isDue(g.getView()) {
@@ -156,9 +157,9 @@ func (g *group) refreshLeaf(ctx context.Context) error {
 		return err
 	})
 	d.refresher.recordProgress()
-	if d.isStateCacheFull() {
-		// The state can be unloaded only after its commit is applied. followLog repeats a failure.
-		_ = g.applyQueue(withPriority(ctx, priorityRetry))
+	// A state that was loaded only for the refresh is freed at once. followLog repeats a failure.
+	if wasUnloaded && len(g.getApplicableRecords()) > 0 && g.applyQueue(withPriority(ctx, priorityRetry)) == nil {
+		g.tryUnload(true)
 	}
 	if ctx.Err() == nil {
 		g.schedule()

@@ -184,10 +184,6 @@ func (s *Session) Call(ctx context.Context, request *korvelv1.Request) (*korvelv
 		case !isUnknown:
 			lastRefusal = refusal
 		}
-		if refusal.Code == korvelv1.Error_OUTCOME_UNKNOWN && request.GetSend() != nil {
-			request = request.CloneVT()
-			request.GetSend().IsRetry = true
-		}
 		switch {
 		case conn.ctx.Err() != nil:
 		case ctx.Value(priorityKey{}) != nil:

@@ -78,25 +78,22 @@ var (
 func TestCallRetriesAndClassifiesTheOutcome(t *testing.T) {
 	type codes = []korvelv1.Error_Code
 	for name, test := range map[string]struct {
-		replies       codes
-		expectedCode  korvelv1.Error_Code
-		expectedRetry bool
+		replies      codes
+		expectedCode korvelv1.Error_Code
 	}{
-		"refusal":               {codes{korvelv1.Error_WRONG_EPOCH}, korvelv1.Error_WRONG_EPOCH, false},
-		"not applied":           {codes{korvelv1.Error_UNAVAILABLE, korvelv1.Error_OVERLOADED, 0}, 0, false},
-		"connection loss":       {codes{korvelv1.Error_INTERNAL, korvelv1.Error_UNAVAILABLE, 0}, 0, true},
-		"revoked after unknown": {codes{korvelv1.Error_OUTCOME_UNKNOWN, korvelv1.Error_DEVICE_REVOKED}, korvelv1.Error_OUTCOME_UNKNOWN, true},
+		"refusal":               {codes{korvelv1.Error_WRONG_EPOCH}, korvelv1.Error_WRONG_EPOCH},
+		"not applied":           {codes{korvelv1.Error_UNAVAILABLE, korvelv1.Error_OVERLOADED, 0}, 0},
+		"connection loss":       {codes{korvelv1.Error_INTERNAL, korvelv1.Error_UNAVAILABLE, 0}, 0},
+		"revoked after unknown": {codes{korvelv1.Error_OUTCOME_UNKNOWN, korvelv1.Error_DEVICE_REVOKED}, korvelv1.Error_OUTCOME_UNKNOWN},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var attemptCount atomic.Int32
-			var isRetry atomic.Bool
-			client := dialFakeNode(t, func(request *korvelv1.SendRequest) korvelv1.Error_Code {
-				isRetry.Store(request.IsRetry)
+			client := dialFakeNode(t, func(*korvelv1.SendRequest) korvelv1.Error_Code {
 				return test.replies[attemptCount.Add(1)-1]
 			})
 			_, err := client.OpenSession("kofi", testKey, Handler{}).Call(t.Context(), sendRequest)
-			if korvelv1.GetErrorCode(err) != test.expectedCode || isRetry.Load() != test.expectedRetry || int(attemptCount.Load()) != len(test.replies) {
-				t.Fatalf("error %v and is_retry %t after %d attempts, expected %+v", err, isRetry.Load(), attemptCount.Load(), test)
+			if korvelv1.GetErrorCode(err) != test.expectedCode || int(attemptCount.Load()) != len(test.replies) {
+				t.Fatalf("error %v after %d attempts, expected %+v", err, attemptCount.Load(), test)
 			}
 		})
 	}

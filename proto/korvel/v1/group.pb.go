@@ -730,8 +730,6 @@ type SendRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Message      []byte                 `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
 	GenerationId []byte                 `protobuf:"bytes,2,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
-	// True when an earlier transmission of message may have been applied.
-	IsRetry bool `protobuf:"varint,3,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
 	// The log cursor of the state that encrypted message. The service searches the records after
 	// it for an earlier copy of message and for a duplicate generation_id.
 	AfterSequence uint64 `protobuf:"varint,4,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
@@ -781,13 +779,6 @@ func (x *SendRequest) GetGenerationId() []byte {
 		return x.GenerationId
 	}
 	return nil
-}
-
-func (x *SendRequest) GetIsRetry() bool {
-	if x != nil {
-		return x.IsRetry
-	}
-	return false
 }
 
 func (x *SendRequest) GetAfterSequence() uint64 {
@@ -1533,12 +1524,11 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"reservedMs\x12/\n" +
 	"\tproposals\x18\x05 \x03(\v2\x11.korvel.v1.RecordR\tproposals\x12'\n" +
 	"\x0fsubmit_proposal\x18\x06 \x01(\bR\x0esubmitProposal\x12$\n" +
-	"\x0eretry_after_ms\x18\a \x01(\rR\fretryAfterMs\"\x8e\x01\n" +
+	"\x0eretry_after_ms\x18\a \x01(\rR\fretryAfterMs\"y\n" +
 	"\vSendRequest\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12#\n" +
-	"\rgeneration_id\x18\x02 \x01(\fR\fgenerationId\x12\x19\n" +
-	"\bis_retry\x18\x03 \x01(\bR\aisRetry\x12%\n" +
-	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\"*\n" +
+	"\rgeneration_id\x18\x02 \x01(\fR\fgenerationId\x12%\n" +
+	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequenceJ\x04\b\x03\x10\x04\"*\n" +
 	"\fSendResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\"|\n" +
 	"\fFetchRequest\x12%\n" +

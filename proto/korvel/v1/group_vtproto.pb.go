@@ -275,7 +275,6 @@ func (m *SendRequest) CloneVT() *SendRequest {
 		return (*SendRequest)(nil)
 	}
 	r := new(SendRequest)
-	r.IsRetry = m.IsRetry
 	r.AfterSequence = m.AfterSequence
 	if rhs := m.Message; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1127,16 +1126,6 @@ func (m *SendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.IsRetry {
-		i--
-		if m.IsRetry {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if len(m.GenerationId) > 0 {
 		i -= len(m.GenerationId)
 		copy(dAtA[i:], m.GenerationId)
@@ -1974,9 +1963,6 @@ func (m *SendRequest) SizeVT() (n int) {
 	l = len(m.GenerationId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.IsRetry {
-		n += 2
 	}
 	if m.AfterSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterSequence))
@@ -3661,26 +3647,6 @@ func (m *SendRequest) UnmarshalVT(dAtA []byte) error {
 				m.GenerationId = []byte{}
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRetry", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRetry = bool(v != 0)
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AfterSequence", wireType)

@@ -1,0 +1,38 @@
+# A device's stored and loaded state
+
+## Problem
+
+A device in 3,000 groups should be ready 300 ms after a start, stay under 150 MB while it revokes, and write O(log n) bytes per commit.
+
+## Layout
+
+`Open` reads two small rows per group, and took 23 to 79 ms for 3,000 groups. Secrets and trees load on first use. A tree is a
+snapshot in 16 KB chunks, which load on demand, plus deltas.
+
+| Deltas | Writes | Reads at load after k commits | Outcome |
+|---|---|---|---|
+| One per commit | One path | k, up to about 1,000 at 5,000 members | Not built |
+| One cumulative | Up to the whole tree | 1 | Not built |
+| Merged like a binary counter | O(log k) paths, amortised | O(log k) | Chosen |
+
+A new snapshot is written when the deltas outweigh the old one.
+
+## Memory while revoking
+
+Peak RSS of a cold sibling in 3,000 groups, on a busy shared machine.
+
+| Change | Harness | Before | After | Time |
+|---|---|---|---|---|
+| `MaxLoadedGroups` 4,096 to 256 | simulator, one run each | 267 MB | 259 MB | 2.08 to 1.98 s |
+| The same, once queued CPU work ran on pooled goroutines and downloads had a window | simulator, one run each | 248 MB | 181 MB | 1.70 to 1.77 s |
+| Free a state that was loaded only for its refresh | `BenchmarkManyGroups/3000/start`, three alternating runs | 158, 159, 162 MB | 118, 120, 109 MB | 1.24, 1.53, 1.13 s to 1.74, 1.35, 1.32 s |
+
+The first guess, that loaded states were the memory, was incomplete: the limit alone gained nothing. The likely cause was 3,000
+waiting goroutines whose stacks had grown in the cryptography; stacks were not measured directly.
+
+The last change is kept, although its median is 9% slower, which is within the noise. `MaxLoadedGroups` stays at 4,096, because
+loading was 0.69 s of a cold refresh's 3.1 s of CPU and a running device should not pay that.
+
+## Miss
+
+The simulator's siblings have every group loaded before the report, and record a history. They peak at 195 to 365 MB.
