@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,6 +23,8 @@ const (
 	storeVariable   = "KORVEL_STORE"
 	keyFileVariable = "KORVEL_KEY_FILE"
 )
+
+var enrollingCommands = []string{"enrol", "link", "recover"}
 
 // deviceSession is the state of one korvel device command.
 type deviceSession struct {
@@ -63,7 +66,7 @@ func (s *deviceSession) newCommand(use, short string, check cobra.PositionalArgs
 		if err != nil {
 			return err
 		}
-		if s.config.Store, err = s.openStore(); err != nil {
+		if s.config.Store, err = s.openStore(slices.Contains(enrollingCommands, command.Name())); err != nil {
 			return err
 		}
 		s.config.Client = transport.Dial(transport.Config{Addresses: s.cluster.Addresses, TLS: tlsConfig})
@@ -94,7 +97,7 @@ func (s *deviceSession) withDevice(run deviceAction) deviceAction {
 	}
 }
 
-func (s *deviceSession) openStore() (store.Store, error) {
+func (s *deviceSession) openStore(mayCreate bool) (store.Store, error) {
 	if s.storePath == "" {
 		return nil, errors.New("set --store or " + storeVariable + " to the device's file")
 	}
@@ -107,6 +110,9 @@ func (s *deviceSession) openStore() (store.Store, error) {
 	}
 	// An existing store must not get a new key.
 	if _, err := os.Stat(s.storePath); errors.Is(err, fs.ErrNotExist) {
+		if !mayCreate {
+			return nil, fmt.Errorf("--store %s does not exist; the commands %v create it", s.storePath, enrollingCommands)
+		}
 		if err := createKeyFile(s.keyPath); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}

@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"korvel.example/korvel/device"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -92,8 +94,9 @@ func (s *deviceSession) listDevices(ctx context.Context, _ []string) error {
 func (s *deviceSession) revokeDevice(ctx context.Context, target device.ID) error {
 	status, err := s.device.Revoke(ctx, target)
 	if err == nil && target != s.device.ID() {
+		progress := rate.Sometimes{Interval: time.Second}
 		status, err = s.device.WatchRevocation(ctx, target, func(status *korvelv1.RevocationStatus) {
-			fmt.Fprintf(s.errorOutput, "%d groups pending\n", status.PendingCount)
+			progress.Do(func() { fmt.Fprintln(s.errorOutput, "Pending groups:", status.PendingCount) })
 		})
 	}
 	if err != nil {
