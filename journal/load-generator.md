@@ -1,0 +1,18 @@
+# Saturation of the load generator
+
+## Problem
+On 20 shared cores, `headline.toml` breaks no promise, but background latency is in seconds and the report says
+`saturated`. The worker needs about 9 cores for 88,000 deliveries a second, the nodes 4, and the 90 siblings and each
+refresh the rest. A 3,000-group refresh adds about 350,000 commits for background devices to process.
+
+## What was tried
+Single runs on a shared machine. "Reduced" is `headline.toml` with 2,000 users, 69,000 memberships and the same rates.
+
+| Change | Result |
+|---|---|
+| None | Reduced: acknowledgement p50 102 ms. `Revoke` took 10-15 s, and 21-38 s in the full workload, while every sibling synced the shared disk for each record |
+| Together: siblings delay writes that nobody awaits, the inner commit bypasses their write queue, 16 CPU slots a core, conflict backoff up to 4 s, history written in the background | Reduced: p50 13 ms, acknowledgement of a revocation 95 ms. Full: revocations no longer stall, but p50 is 4.6 s |
+| Records processed on pooled goroutines, because stack growth was 16% of CPU time and a third of lock waits | Stack growth left the profile. Reduced: 8.1 cores instead of 8.6, but p50 46 ms. Full: still saturated. Not adopted |
+
+Lock contention was a wrong guess at the main cause: the cores had no idle time. `machine_cpu_fraction` had hidden
+that by averaging over cores outside the affinity mask, and now counts only the allowed ones.
