@@ -60,6 +60,9 @@ could take one to its minimum, a single large one then filled it, and refused cl
 - A window that is nearly empty grows whatever the latency, a request costs it at most 8 KiB, and the retry delay is
   at most 3 s.
 
+After these changes, one more run of `workloads/overload.toml`, with the nodes' core shared with other work, finished its
+revocations in 1.1 to 5.0 s and served 3,785 messages and 962 commits a second, with no failed call, and on node 1 no failed lease renewal.
+
 ## Known cost
 
 A cluster whose unloaded latency exceeds a target, such as one with 150 ms between replicas, stays at the

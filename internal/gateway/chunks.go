@@ -104,6 +104,9 @@ func (c *chunkCache) joinChunks(encoded []byte) (response []byte, isComplete boo
 		}
 		parts = append(parts, chunk.Data)
 	}
+	if len(parts) == 1 {
+		return parts[0], isComplete
+	}
 	return bytes.Join(parts, nil), isComplete
 }
 

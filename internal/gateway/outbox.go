@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	targetFrameBytes = 64 << 10
+	targetFrameBytes    = 64 << 10
+	maxFieldHeaderBytes = 6
 	// Above pushBacklogBytes of queued output, pushes are merged into one notification per topic.
 	pushBacklogBytes = 4 << 20
 	// Above responseBacklogBytes, no request is read. At maxBacklogBytes the connection is closed.
@@ -102,6 +103,10 @@ func (o *outbox) appendField(number protowire.Number, body, suffix []byte) {
 		o.endFrameLocked()
 	}
 	previousSize := len(o.frame)
+	// append would grow a batch by a quarter at a time, and copy it at each step.
+	if size := previousSize + len(body) + len(suffix) + maxFieldHeaderBytes; size > cap(o.frame) {
+		o.frame = append(make([]byte, 0, max(size, min(4*previousSize, targetFrameBytes))), o.frame...)
+	}
 	o.frame = appendMessageField(o.frame, number, body, suffix)
 	o.addBytes(len(o.frame) - previousSize)
 }

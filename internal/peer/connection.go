@@ -23,8 +23,6 @@ const (
 	maxWritesPerSecond = 1000
 	maxWriteBurst      = 64
 	readBufferBytes    = 4 << 10
-	// maxRetainedBytes is the largest write buffer that is kept for reuse.
-	maxRetainedBytes = 2 << 20
 
 	// Liveness is counted in monitor ticks, so a pause of this process does not
 	// count against its peers.
@@ -52,7 +50,7 @@ type connection struct {
 
 	mutex             sync.Mutex
 	failure           error
-	queue             []byte
+	queue             sendQueue
 	calls             map[uint64]ReplyFunc
 	lastCallID        uint64
 	lastWrittenCallID uint64
@@ -85,7 +83,7 @@ func (c *connection) enqueueMessage(message Message, callback ReplyFunc) error {
 	if c.failure != nil {
 		return fmt.Errorf("%w: node %d: %w", ErrNotSent, c.node, c.failure)
 	}
-	if len(c.queue) > maxQueuedBytes || len(c.calls) >= maxPendingCalls {
+	if c.queue.byteCount > maxQueuedBytes || len(c.calls) >= maxPendingCalls {
 		return ErrQueueFull
 	}
 	f := frame{Message: message, frameType: frameMessage}
@@ -100,18 +98,18 @@ func (c *connection) enqueueMessage(message Message, callback ReplyFunc) error {
 }
 
 func (c *connection) enqueueLocked(f frame) {
-	if len(c.queue) == 0 {
+	if c.queue.byteCount == 0 {
 		select {
 		case c.wakeWriter <- struct{}{}:
 		default:
 		}
 	}
-	c.queue = appendFrame(c.queue, f)
+	c.queue.appendFrame(f)
 }
 
 func (c *connection) enqueueResponse(f frame) {
 	c.mutex.Lock()
-	isFull := len(c.queue) > 2*maxQueuedBytes
+	isFull := c.queue.byteCount > 2*maxQueuedBytes
 	if c.failure == nil && !isFull {
 		c.enqueueLocked(f)
 	}
@@ -137,7 +135,7 @@ func (c *connection) sendReply(callID uint64, payload []byte, err error) {
 }
 
 func (c *connection) writeFrames(socket *secureSocket) error {
-	var buffer []byte
+	var batch sendQueue
 	limiter := rate.NewLimiter(maxWritesPerSecond, maxWriteBurst)
 	for {
 		select {
@@ -147,17 +145,14 @@ func (c *connection) writeFrames(socket *secureSocket) error {
 		}
 		time.Sleep(limiter.Reserve().Delay())
 		c.mutex.Lock()
-		buffer, c.queue = c.queue, buffer[:0]
+		batch, c.queue = c.queue, batch
 		c.lastWrittenCallID = c.lastCallID
 		c.mutex.Unlock()
-		if err := socket.writeAll(buffer); err != nil {
+		c.transport.sentBytes.Add(uint64(batch.byteCount))
+		if err := batch.drainChunks(socket.writeAll); err != nil {
 			return err
 		}
 		c.transport.writeCount.Add(1)
-		c.transport.sentBytes.Add(uint64(len(buffer)))
-		if cap(buffer) > maxRetainedBytes {
-			buffer = nil
-		}
 	}
 }
 
@@ -282,7 +277,7 @@ func (c *connection) fail(cause error) {
 		c.unregister()
 	}
 	calls, lastWrittenCallID := c.calls, c.lastWrittenCallID
-	c.failure, c.calls, c.queue = cause, nil, nil
+	c.failure, c.calls, c.queue = cause, nil, sendQueue{}
 	c.mutex.Unlock()
 	close(c.failed)
 	replyLost := fmt.Errorf("%w: node %d: %w", ErrReplyLost, c.node, cause)

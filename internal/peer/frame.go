@@ -35,13 +35,12 @@ func newSizeError(size int) error {
 	return fmt.Errorf("payload of %d bytes exceeds the limit of %d", size, MaxPayloadBytes)
 }
 
-func appendFrame(buffer []byte, f frame) []byte {
+func appendFrameHeader(buffer []byte, f frame) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(f.Payload)))
 	buffer = append(buffer, byte(f.frameType))
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.Method))
 	buffer = binary.LittleEndian.AppendUint64(buffer, f.Tag)
-	buffer = binary.LittleEndian.AppendUint64(buffer, f.callID)
-	return append(buffer, f.Payload...)
+	return binary.LittleEndian.AppendUint64(buffer, f.callID)
 }
 
 func readFrame(reader *bufio.Reader) (frame, error) {

@@ -131,11 +131,30 @@ func TestSilentPeerFailsCallsButSlowHandlerDoesNot(t *testing.T) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(appendFrame(nil, frame{Message{1, 2, []byte("payload")}, frameMessage, 3}))
+	f.Add(encodeFrame(frame{Message{1, 2, []byte("payload")}, frameMessage, 3}))
 	f.Add(bytes.Repeat([]byte{0xff}, frameHeaderBytes))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if decoded, err := readFrame(bufio.NewReader(bytes.NewReader(data))); err == nil && !bytes.HasPrefix(data, appendFrame(nil, decoded)) {
+		if decoded, err := readFrame(bufio.NewReader(bytes.NewReader(data))); err == nil && !bytes.HasPrefix(data, encodeFrame(decoded)) {
 			t.Errorf("frame %+v does not encode to its input", decoded)
 		}
 	})
+}
+
+func encodeFrame(f frame) []byte { return append(appendFrameHeader(nil, f), f.Payload...) }
+
+func TestSendQueueKeepsBytesAcrossChunks(t *testing.T) {
+	var queue sendQueue
+	for _, size := range []int{0, chunkBytes - frameHeaderBytes - 1, chunkBytes - frameHeaderBytes, 3 * chunkBytes} {
+		f := frame{Message: Message{Payload: bytes.Repeat([]byte{1, 2, 3}, chunkBytes)[:size]}}
+		queue.appendFrame(f)
+		queue.appendFrame(f)
+		var written []byte
+		_ = queue.drainChunks(func(chunk []byte) error {
+			written = append(written, chunk...)
+			return nil
+		})
+		if !bytes.Equal(written, bytes.Repeat(encodeFrame(f), 2)) {
+			t.Errorf("two frames with %d payload bytes were changed", size)
+		}
+	}
 }
