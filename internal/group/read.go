@@ -20,8 +20,17 @@ const (
 	replayBytesPerMember = 256
 )
 
-// Fetch returns the consecutive records that user may read after the request's cursor.
-func (v *View) Fetch(id ID, user string, request *korvelv1.FetchRequest) (*korvelv1.FetchResponse, error) {
+// FetchPlan is a fetch whose records have not been read yet. Planning is short and can use the
+// cached head, and reading the records then needs only a snapshot.
+type FetchPlan struct {
+	Response           *korvelv1.FetchResponse
+	id                 ID
+	first, last        uint64
+	maxBytes, minCount int
+}
+
+// PlanFetch selects the consecutive records that user may read after the request's cursor.
+func (v *View) PlanFetch(id ID, user string, request *korvelv1.FetchRequest) (*FetchPlan, error) {
 	group, member := v.readGroup(id), v.GetMember(id, user)
 	if group == nil || member == nil {
 		return nil, NewNotMemberError(id, user)
@@ -33,39 +42,39 @@ func (v *View) Fetch(id ID, user string, request *korvelv1.FetchRequest) (*korve
 		response.HeadSequence, response.Epoch = latest.LastSequence, min(latest.LastEpoch+1, group.Epoch)
 	}
 	cursor := max(request.AfterSequence, group.FirstSequence-1)
-	limit, minCount := min(cmp.Or(request.MaxBytes, defaultFetchBytes), maxFetchBytes), 1
+	plan := &FetchPlan{Response: response, id: id, maxBytes: int(min(cmp.Or(request.MaxBytes, defaultFetchBytes), maxFetchBytes)), minCount: 1}
 	if request.UseReplayLimit {
-		limit, minCount = baseReplayBytes+replayBytesPerMember*group.MemberCount, 0
+		plan.maxBytes, plan.minCount = baseReplayBytes+replayBytesPerMember*int(group.MemberCount), 0
 	}
 	for _, span := range member.Spans {
 		if last := cmp.Or(span.LastSequence, group.head); cursor < last {
-			response.Records = v.copyRecords(id, max(cursor+1, span.FirstSequence), last, int(limit), minCount)
+			plan.first, plan.last = max(cursor+1, span.FirstSequence), last
 			break
 		}
 	}
-	return response, nil
+	return plan, nil
 }
 
-// copyRecords returns the longest prefix of [first, last] within maxBytes, but minCount or more.
-func (v *View) copyRecords(id ID, first, last uint64, maxBytes, minCount int) (records []*korvelv1.Record) {
-	v.scanRecords(id, first, last, func(sequence uint64, encoded []byte) bool {
-		if maxBytes -= len(encoded); maxBytes < 0 && len(records) >= minCount {
+// HasRecords reports whether the plan needs ReadRecords.
+func (p *FetchPlan) HasRecords() bool { return p.last != 0 }
+
+// ReadRecords completes Response from a later view. Records never change, and retention deletes
+// only a prefix of them.
+func (p *FetchPlan) ReadRecords(v *View) error {
+	response, remainingBytes, firstRetained := p.Response, p.maxBytes, p.last+1
+	v.scanRecords(p.id, p.first, p.last, func(sequence uint64, encoded []byte) bool {
+		firstRetained = min(firstRetained, sequence)
+		if remainingBytes -= len(encoded); remainingBytes < 0 && len(response.Records) >= p.minCount {
 			return false
 		}
 		record := v.parseRecord(bytes.Clone(encoded))
-		records = append(records, record.fillRecord(&korvelv1.Record{}, sequence))
+		response.Records = append(response.Records, record.fillRecord(&korvelv1.Record{}, sequence))
 		return true
 	})
-	return records
-}
-
-// BuildConflict returns the records that the sender of a refused commit has missed.
-func (v *View) BuildConflict(id ID, user string, afterSequence uint64) (*korvelv1.Conflict, error) {
-	fetched, err := v.Fetch(id, user, &korvelv1.FetchRequest{AfterSequence: afterSequence, UseReplayLimit: true})
-	if err != nil {
-		return nil, err
+	if firstRetained > p.first {
+		response.FirstSequence = firstRetained
 	}
-	return &korvelv1.Conflict{Epoch: fetched.Epoch, HeadSequence: fetched.HeadSequence, Records: fetched.Records}, nil
+	return nil
 }
 
 // GetHead returns the head of the group that topic names and how far each of its users may read.

@@ -240,16 +240,15 @@ func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, err
 		}
 		turn = c.coordinator.awaitTurn(c.ctx, arrival, c.memberCount)
 	}
-	var conflict *korvelv1.Conflict
+	var missed *korvelv1.FetchResponse
 	turnEpoch := c.coordinator.epoch
-	if err := c.coordinator.runUnlocked(func() error {
-		return c.readSnapshot(func(view *group.View) (err error) {
-			conflict, err = view.BuildConflict(c.id, c.caller.User, c.afterSequence)
-			return err
-		})
+	if err := c.coordinator.runUnlocked(func() (err error) {
+		missed, err = c.fetchRecords(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true})
+		return err
 	}); err != nil {
 		return nil, err
 	}
+	conflict := &korvelv1.Conflict{Epoch: missed.Epoch, HeadSequence: missed.HeadSequence, Records: missed.Records}
 	if conflict.Epoch != turnEpoch {
 		turn = group.Turn{SubmitProposal: turn.SubmitProposal}
 	}

@@ -51,12 +51,19 @@ func (c *call) runRead(read func() error) error {
 	return workers.runTask(read)
 }
 
-func (c *call) fetchRecords(request *korvelv1.FetchRequest) (response *korvelv1.FetchResponse, err error) {
-	err = c.readSnapshot(func(view *group.View) (err error) {
-		response, err = view.Fetch(c.id, c.caller.User, request)
+func (c *call) fetchRecords(request *korvelv1.FetchRequest) (*korvelv1.FetchResponse, error) {
+	var plan *group.FetchPlan
+	err := c.readState(func(view *group.View) (err error) {
+		plan, err = view.PlanFetch(c.id, c.caller.User, request)
 		return err
 	})
-	return response, err
+	if err != nil {
+		return nil, err
+	}
+	if plan.HasRecords() {
+		err = c.readSnapshot(plan.ReadRecords)
+	}
+	return plan.Response, err
 }
 
 func (c *call) getJoin(request *korvelv1.GetJoinRequest) (*korvelv1.GetJoinResponse, error) {
