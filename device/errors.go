@@ -42,8 +42,15 @@ var errorsByCode = map[korvelv1.Error_Code]error{
 
 // translateError wraps a refusal by the service with the matching exported error.
 func translateError(err error) error {
-	if exported := errorsByCode[korvelv1.GetErrorCode(err)]; exported != nil {
-		return fmt.Errorf("%w: %w", exported, err)
+	causes := []error{err}
+	// The transport joins an unknown outcome with the refusal that ended the session.
+	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
+		causes = joined.Unwrap()
+	}
+	for _, cause := range causes {
+		if exported := errorsByCode[korvelv1.GetErrorCode(cause)]; exported != nil {
+			return fmt.Errorf("%w: %w", exported, err)
+		}
 	}
 	return err
 }

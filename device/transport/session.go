@@ -167,12 +167,15 @@ func (s *Session) waitForConnection(ctx context.Context) (*connection, error) {
 func (s *Session) Call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
 	var lastRefusal error
 	for attemptCount := 0; ; attemptCount++ {
+		isUnknown := korvelv1.GetErrorCode(lastRefusal) == korvelv1.Error_OUTCOME_UNKNOWN
 		conn, err := s.waitForConnection(ctx)
-		if err != nil {
+		if err != nil && isUnknown {
 			return nil, errors.Join(lastRefusal, err)
+		} else if err != nil {
+			// The first error gives the code: the session's end takes precedence over a retryable refusal.
+			return nil, errors.Join(err, lastRefusal)
 		}
 		response, refusal := s.transmit(ctx, conn, request)
-		isUnknown := korvelv1.GetErrorCode(lastRefusal) == korvelv1.Error_OUTCOME_UNKNOWN
 		switch {
 		case refusal == nil:
 			return response, nil
