@@ -55,6 +55,10 @@ func (n fakeNode) Exchange(stream korvelv1.Delivery_ExchangeServer) error {
 }
 
 func dialFakeNode(t *testing.T, handleSend func(*korvelv1.SendRequest) korvelv1.Error_Code) *Client {
+	return dialObservedFakeNode(t, handleSend, nil)
+}
+
+func dialObservedFakeNode(t *testing.T, handleSend func(*korvelv1.SendRequest) korvelv1.Error_Code, observe func(Attempt)) *Client {
 	certificates := httptest.NewTLSServer(nil)
 	t.Cleanup(certificates.Close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -65,7 +69,7 @@ func dialFakeNode(t *testing.T, handleSend func(*korvelv1.SendRequest) korvelv1.
 	korvelv1.RegisterDeliveryServer(server, fakeNode{handleSend: handleSend})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	client := Dial(Config{Addresses: []string{listener.Addr().String()}, TLS: certificates.Client().Transport.(*http.Transport).TLSClientConfig})
+	client := Dial(Config{Addresses: []string{listener.Addr().String()}, TLS: certificates.Client().Transport.(*http.Transport).TLSClientConfig, Observe: observe})
 	t.Cleanup(client.Close)
 	return client
 }
@@ -117,6 +121,20 @@ func TestRefusedAuthenticationEndsTheSession(t *testing.T) {
 	cause := <-ended
 	if _, err := session.Call(t.Context(), sendRequest); korvelv1.GetErrorCode(cause) != korvelv1.Error_UNAUTHENTICATED || !errors.Is(err, cause) {
 		t.Fatalf("the session ended with %v and Call returned %v", cause, err)
+	}
+}
+
+func TestRevocationTakesPrecedenceOverARetryableRefusal(t *testing.T) {
+	var session *Session
+	refuseSend := func(*korvelv1.SendRequest) korvelv1.Error_Code { return korvelv1.Error_UNAVAILABLE }
+	client := dialObservedFakeNode(t, refuseSend, func(attempt Attempt) {
+		if attempt.Request.GetSend() != nil {
+			session.end(&korvelv1.Error{Code: korvelv1.Error_DEVICE_REVOKED})
+		}
+	})
+	session = client.OpenSession("kofi", testKey, Handler{})
+	if _, err := session.Call(t.Context(), sendRequest); korvelv1.GetErrorCode(err) != korvelv1.Error_DEVICE_REVOKED {
+		t.Fatalf("error is %v, expected DEVICE_REVOKED", err)
 	}
 }
 
