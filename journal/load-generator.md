@@ -14,5 +14,10 @@ Single runs on a shared machine. "Reduced" is `headline.toml` with 2,000 users, 
 | Together: siblings delay writes that nobody awaits, the inner commit bypasses their write queue, 16 CPU slots a core, conflict backoff up to 4 s, history written in the background | Reduced: p50 13 ms, acknowledgement of a revocation 95 ms. Full: revocations no longer stall, but p50 is 4.6 s |
 | Records processed on pooled goroutines, because stack growth was 16% of CPU time and a third of lock waits | Stack growth left the profile. Reduced: 8.1 cores instead of 8.6, but p50 46 ms. Full: still saturated. Not adopted |
 
-Lock contention was a wrong guess at the main cause: the cores had no idle time. `machine_cpu_fraction` had hidden
-that by averaging over cores outside the affinity mask, and now counts only the allowed ones.
+With the pool, lock waits moved to the SDK's CPU limiter and the history recorder, on cores with no idle time.
+`machine_cpu_fraction` had hidden that by averaging over cores outside the affinity mask, and now counts only the
+allowed ones.
+
+## Open
+On 28 cores, 88% busy with other work included, p50 was still 4.7 s, and the backlogged worker used only 10.5 cores.
+Whether those two locks or the competing processes set that limit needs a run on an idle machine.
