@@ -54,3 +54,20 @@ second from 400 users, with 10 revocations of 100 groups each. Three alternating
 |---|---|---|
 | Before | 12.5 s, 15.7 s, 46.0 s | 597, 570, 598 |
 | After | 4.7 s, 4.8 s, 3.6 s | 637, 635, 512 |
+
+## Other users' latency during a revocation
+
+The simulator reports an acknowledgement p99 of seconds during a revocation of 3,000 groups. The guess
+was that ordinary commits queue behind refreshes. But the median rises too, and 95% of the requests are
+messages, which use no worker. To separate the service from the simulator, `benchmarks/throughput
+-profile` sent 500 messages a second from its own core, in its own groups, during 22 s of
+`headline.toml` with three such revocations (nodes on 12 cores, simulator on 19; one run):
+
+| Client | p50 of each second | p99 of each second |
+|---|---|---|
+| Simulator | 24 ms to 8.7 s | 7.7 to 28 s |
+| Separate process | 2 to 9 ms | 68, 86 and 145 ms in the three worst seconds; otherwise 6 to 28 ms |
+
+Most of the delay is therefore not in the service's message path. The likely cause is the simulator's
+background devices, which must all process the 3,000 commits. The remaining 68-145 ms still miss the
+goal of 50 ms, and have not been profiled.
