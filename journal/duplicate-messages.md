@@ -21,7 +21,7 @@ The fingerprints are a cache that Apply refills from the records, so the result 
 replica; `TestDuplicateDetectionMatchesAModelWithAnyCache` checks that. For a cursor more than 2,048
 records behind, the leader searches a snapshot and proposes the message again.
 
-`is_retry` cannot skip the search: the router resends without setting it, and the original can
+A retry flag in the request could not skip the search: the router resends without setting it, and the original can
 arrive after the retry.
 
 A message writes one key. The head is that of the last record, and retention needs one queue entry
