@@ -23,3 +23,11 @@ Only the last was built; the others were rejected by reasoning, not measurement.
 - A connection is abandoned only when its node serves nothing. Leaving after any `UNAVAILABLE` would
   make every device reconnect whenever one shard lacks a quorum.
 - A refusal of the session after an unanswered transmission is reported as `OUTCOME_UNKNOWN`.
+
+## A wrong definition of "serves nothing"
+
+The latency plot of `faults.toml` showed that devices stayed on a partitioned node until it healed.
+That node still answered subscriptions and shed requests as `OVERLOADED`, and both counted as
+service. With a 14 s partition under 2,000 messages/s (one run each), the p99 stayed above 3 s for
+the whole partition and peaked at 17.8 s. Counting only a shard's answers, it is back under 600 ms
+after 6 s and peaks at 8.7 s. The rest is the lease, the wait for its renewal and the 2 s timeout.

@@ -37,8 +37,13 @@ func (h *health) recordResponse(response *korvelv1.Response) {
 	switch response.GetError().GetCode() {
 	case korvelv1.Error_UNAVAILABLE, korvelv1.Error_OUTCOME_UNKNOWN:
 		h.hasRefused.Store(true)
+	case korvelv1.Error_OVERLOADED:
+		// A partitioned node sheds requests too, because those that it admitted never complete.
 	default:
-		h.hasServed.Store(true)
+		// A node answers a subscription, with no body, without reaching any shard.
+		if response.Body != nil {
+			h.hasServed.Store(true)
+		}
 	}
 }
 

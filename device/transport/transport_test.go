@@ -151,3 +151,21 @@ func TestPriorityRequestsAreSentFirst(t *testing.T) {
 		t.Fatalf("the first frame has requests %v, expected %v", ids, expected)
 	}
 }
+
+func TestOnlyAShardsAnswerCountsAsService(t *testing.T) {
+	buildRefusal := func(code korvelv1.Error_Code) *korvelv1.Response {
+		return &korvelv1.Response{Body: &korvelv1.Response_Error{Error: &korvelv1.Error{Code: code}}}
+	}
+	for response, expected := range map[*korvelv1.Response]bool{
+		{Body: &korvelv1.Response_Send{}}:        true,
+		buildRefusal(korvelv1.Error_WRONG_EPOCH): true,
+		buildRefusal(korvelv1.Error_OVERLOADED):  false,
+		buildRefusal(korvelv1.Error_UNAVAILABLE): false,
+		{}:                                       false,
+	} {
+		var observed health
+		if observed.recordResponse(response); observed.hasServed.Load() != expected {
+			t.Errorf("response {%v}: hasServed is %t", response, !expected)
+		}
+	}
+}
