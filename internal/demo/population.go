@@ -49,7 +49,11 @@ func (d *demo) createGroups(ctx context.Context) error {
 			users = append(users, d.colleagues[(index+offset+1)%colleagueCount].User())
 		}
 		d.groups[index], err = d.colleagues[index%colleagueCount].CreateGroupWith(ctx, users...)
-		return err
+		if err != nil {
+			return err
+		}
+		// Sync alone would miss a group that has not yet reported the join to the account.
+		return d.laptop.SyncGroup(ctx, d.groups[index])
 	})
 	if err != nil {
 		return fmt.Errorf("create groups: %w", err)
