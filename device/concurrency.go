@@ -97,9 +97,7 @@ func (m *contextMutex) unlock() {
 type priority int
 
 const (
-	// priorityBackground is for following logs, which a call of the application must not wait for.
-	priorityBackground priority = iota
-	priorityNormal
+	priorityNormal priority = iota
 	priorityRefresh
 	// priorityRetry is for a refresh that holds a reservation, which blocks other members' commits.
 	priorityRetry
@@ -134,20 +132,13 @@ func (l *cpuLimiter) run(ctx context.Context, work func() error) (err error) {
 		return err
 	}
 	// Queued work runs on the slot's goroutine, so thousands of waiting callers keep small stacks.
-	level, hasLevel := ctx.Value(priorityKey{}).(priority)
-	if !hasLevel {
-		level = priorityNormal
-	}
+	level, _ := ctx.Value(priorityKey{}).(priority)
 	result := make(chan error, 1)
 	l.jobs[level] = append(l.jobs[level], func() {
 		if ctx.Err() != nil {
 			result <- context.Cause(ctx)
 		} else {
 			result <- work()
-		}
-		if level >= priorityRefresh {
-			// The caller sends its commit now, instead of after this goroutine's time slice.
-			runtime.Gosched()
 		}
 	})
 	l.mutex.Unlock()
@@ -157,6 +148,8 @@ func (l *cpuLimiter) run(ctx context.Context, work func() error) (err error) {
 func (l *cpuLimiter) runJobs(job func()) {
 	for ; job != nil; job = l.takeJob() {
 		job()
+		// The caller sends its result now, instead of after this goroutine's time slice.
+		runtime.Gosched()
 	}
 }
 

@@ -19,7 +19,6 @@ const (
 
 // followLog is the background work that joins the group and applies its log.
 func (g *group) followLog(ctx context.Context) (err error) {
-	ctx = withPriority(ctx, priorityBackground)
 	for fetchBytes := uint32(backgroundFetchBytes); err == nil; {
 		switch view := g.getView(); {
 		case len(g.getApplicableRecords()) > 0:

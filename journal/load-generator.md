@@ -21,3 +21,14 @@ allowed ones.
 ## Open
 On 28 cores, 88% busy with other work included, p50 was still 4.7 s, and the backlogged worker used only 10.5 cores.
 Whether those two locks or the competing processes set that limit needs a run on an idle machine.
+
+A goroutine dump of a saturated run on 32 cores showed 190,000 background jobs in the limiter's queue, with sends
+behind them, and 472 of its 512 slots in `runtime.Gosched`. Commit 890ca2d ran an application's calls first and
+yielded only after refresh jobs. One run each, the second beside a full test run, so the comparison is confounded:
+
+| | Worker cores | Acknowledgement p50 | Delivery p50 | 3,000 groups: median, maximum |
+|---|---|---|---|---|
+| Before | 12.4 | 135 ms | 3.4 s | 1.42, 1.54 s |
+| 890ca2d | 9.4 | 401 ms | 24.1 s | 1.80, 3.08 s |
+
+It showed no gain, and strict priority can starve deliveries, so it was reverted.
