@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
@@ -66,4 +67,19 @@ func TestStoreCannotDecryptAProcessedMessage(t *testing.T) {
 	if err := decryptMessage(receiver.Config.Store); !errors.Is(err, mls.ErrKeyConsumed) {
 		t.Errorf("decrypting with the stored state returned %v, expected %v", err, mls.ErrKeyConsumed)
 	}
+}
+
+func TestDerivationEpochsStayBoundedForTwoYears(t *testing.T) {
+	h := newHarness(t)
+	phone, member := h.enrolUser(func(config *device.Config) { config.SelfUpdateInterval = 0 }), h.enrolUser()
+	group := h.createGroup(phone, member)
+	for week := range 104 {
+		h.requireNoError(phone.AdvanceEpochAges(h.ctx, 7*24*time.Hour))
+		h.requireSuccess(phone.UpdateLeaf(h.ctx, group))
+		// An epoch is current for 4 weeks, and its KeyPackages are then kept for 13 more.
+		if epochCount, _ := h.measureStore(phone.Config.Store, "keyring/"); epochCount > 7 || week > 26 && epochCount < 2 {
+			t.Fatalf("the store has %d derivation epochs in week %d, expected 2 to 7", epochCount, week)
+		}
+	}
+	h.requireDelivery(group, phone, member)
 }
