@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/probe"
 	"korvel.example/korvel/internal/sim/sibling"
 )
 
@@ -24,6 +25,7 @@ const (
 func main() {
 	localcluster.RunNodeIfRequested()
 	sibling.RunIfRequested()
+	probe.RunIfRequested()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	if stop(); err == nil {

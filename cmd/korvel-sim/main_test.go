@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/probe"
 	"korvel.example/korvel/internal/sim/report"
 	"korvel.example/korvel/internal/sim/sibling"
 )
@@ -23,6 +24,7 @@ const tinyWorkload = "testdata/tiny.toml"
 func TestMain(m *testing.M) {
 	localcluster.RunNodeIfRequested()
 	sibling.RunIfRequested()
+	probe.RunIfRequested()
 	os.Exit(m.Run())
 }
 
@@ -45,6 +47,9 @@ func runForReport(t *testing.T, arguments ...string) (r report.Report) {
 	}
 	if v := r.Revocations[0]; v.DoneMs == nil || v.GroupCount < 5 || v.VerifiedGroupCount != v.GroupCount || r.Population.UserCount != 16 {
 		t.Errorf("revocation = %+v, population = %+v; expected at least 5 groups, all verified, and 16 users", v, r.Population)
+	}
+	if p := r.Probe; p.FailureCount > 0 || p.AckMs.SampleCount != 16 || p.DeliveryMs.SampleCount != 16 {
+		t.Errorf("probe = %+v, expected 16 acknowledgements, 16 deliveries and no failure", p)
 	}
 	for promise, count := range r.Checked {
 		if count == 0 {

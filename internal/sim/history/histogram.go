@@ -53,3 +53,20 @@ func (h *Histogram) ComputeQuantile(fraction float64) time.Duration {
 	}
 	return 0
 }
+
+// NewSecond returns a Second without samples.
+func NewSecond() *Second { return &Second{Acknowledgements: &Histogram{}, Deliveries: &Histogram{}} }
+
+// NewSeconds returns one Second for each started second of duration.
+func NewSeconds(duration time.Duration) (seconds []*Second) {
+	for range (duration + time.Second - 1) / time.Second {
+		seconds = append(seconds, NewSecond())
+	}
+	return seconds
+}
+
+// Merge adds the samples of other.
+func (s *Second) Merge(other *Second) {
+	s.Acknowledgements.Merge(other.Acknowledgements)
+	s.Deliveries.Merge(other.Deliveries)
+}

@@ -1573,7 +1573,9 @@ type Summary struct {
 	// Share of the machine's CPU time that was in use during the measured phase.
 	MachineCpuFraction float64 `protobuf:"fixed64,11,opt,name=machine_cpu_fraction,json=machineCpuFraction,proto3" json:"machine_cpu_fraction,omitempty"`
 	// Steps of the workload that could not be carried out.
-	Errors        []string `protobuf:"bytes,12,rep,name=errors,proto3" json:"errors,omitempty"`
+	Errors []string `protobuf:"bytes,12,rep,name=errors,proto3" json:"errors,omitempty"`
+	// The messages of the latency probe, if this worker ran it.
+	ProbeSeconds  []*Second `protobuf:"bytes,13,rep,name=probe_seconds,json=probeSeconds,proto3" json:"probe_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1688,6 +1690,13 @@ func (x *Summary) GetMachineCpuFraction() float64 {
 func (x *Summary) GetErrors() []string {
 	if x != nil {
 		return x.Errors
+	}
+	return nil
+}
+
+func (x *Summary) GetProbeSeconds() []*Second {
+	if x != nil {
+		return x.ProbeSeconds
 	}
 	return nil
 }
@@ -1830,7 +1839,7 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x10acknowledgements\x18\x01 \x01(\v2\x15.korvel.sim.HistogramR\x10acknowledgements\x125\n" +
 	"\n" +
 	"deliveries\x18\x02 \x01(\v2\x15.korvel.sim.HistogramR\n" +
-	"deliveries\"\xf5\x04\n" +
+	"deliveries\"\xae\x05\n" +
 	"\aSummary\x12\x1a\n" +
 	"\bworkload\x18\x01 \x01(\tR\bworkload\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x03R\x04seed\x12\x16\n" +
@@ -1844,7 +1853,8 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\fschedule_lag\x18\n" +
 	" \x01(\v2\x15.korvel.sim.HistogramR\vscheduleLag\x120\n" +
 	"\x14machine_cpu_fraction\x18\v \x01(\x01R\x12machineCpuFraction\x12\x16\n" +
-	"\x06errors\x18\f \x03(\tR\x06errors\x1a;\n" +
+	"\x06errors\x18\f \x03(\tR\x06errors\x127\n" +
+	"\rprobe_seconds\x18\r \x03(\v2\x12.korvel.sim.SecondR\fprobeSeconds\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a;\n" +
@@ -1924,11 +1934,12 @@ var file_internal_sim_history_history_proto_depIdxs = []int32{
 	22, // 27: korvel.sim.Summary.failures:type_name -> korvel.sim.Summary.FailuresEntry
 	18, // 28: korvel.sim.Summary.seconds:type_name -> korvel.sim.Second
 	17, // 29: korvel.sim.Summary.schedule_lag:type_name -> korvel.sim.Histogram
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	18, // 30: korvel.sim.Summary.probe_seconds:type_name -> korvel.sim.Second
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_sim_history_history_proto_init() }

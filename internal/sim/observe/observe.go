@@ -56,6 +56,14 @@ func BuildPlaintext(size int, scheduledTime int64) []byte {
 	return plaintext[:size]
 }
 
+// ParseScheduledTime returns the time that plaintext carries, or zero if it is too short.
+func ParseScheduledTime(plaintext []byte) int64 {
+	if len(plaintext) < timeBytes {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(plaintext))
+}
+
 // BuildMessageView returns the view of a message that sender sent or that a device received.
 func BuildMessageView(group device.GroupID, sequence uint64, sender string, plaintext []byte) history.View {
 	return history.View{
@@ -74,9 +82,7 @@ func AttachSink(config *device.Config, sink Sink) {
 			event.Sender = e.Sender
 		case device.EventMessage:
 			sink.RecordView(BuildMessageView(e.Group, e.Sequence, e.Sender, e.Plaintext))
-			if len(e.Plaintext) >= timeBytes {
-				event.ScheduledTime = int64(binary.BigEndian.Uint64(e.Plaintext))
-			}
+			event.ScheduledTime = ParseScheduledTime(e.Plaintext)
 		}
 		sink.RecordEvent(event)
 	}

@@ -25,7 +25,7 @@ func Build(h *history.History, result *check.Result) *Report {
 		Revocations: []Revocation{}, Faults: []Fault{},
 	}
 	r.addTotals(h.Summaries)
-	r.addLatencies(h.Summaries)
+	r.addSaturation(h.Summaries)
 	convertToSeconds := func(time int64) float64 { return float64(time-h.Summaries[0].Measured.GetStart()) / 1e6 }
 	for index, revocation := range h.Revocations {
 		r.Revocations = append(r.Revocations, buildRevocation(revocation, result.Revocations[index]))
@@ -33,8 +33,12 @@ func Build(h *history.History, result *check.Result) *Report {
 	}
 	slices.SortFunc(r.Revocations, func(a, b Revocation) int { return a.User - b.User })
 	for _, f := range h.Faults {
-		r.Faults = append(r.Faults, Fault{f.Kind, f.Target, f.Nodes, convertToSeconds(f.Interval.GetStart()), convertToSeconds(f.Interval.GetEnd())})
+		r.Faults = append(r.Faults, Fault{
+			Kind: f.Kind, Target: f.Target, Nodes: f.Nodes,
+			StartSeconds: convertToSeconds(f.Interval.GetStart()), EndSeconds: convertToSeconds(f.Interval.GetEnd()),
+		})
 	}
+	r.addLatencies(h.Summaries)
 	return r
 }
 
@@ -59,19 +63,14 @@ func (r *Report) addTotals(summaries []*history.Summary) {
 	r.Traffic.CommitsPerSecond = counters[CounterCommits] / seconds
 	r.Traffic.DeliveriesPerSecond = counters[CounterDeliveries] / seconds
 	r.Traffic.SupersededCount = int(counters[CounterSuperseded])
+	r.Probe.FailureCount = int(counters[CounterProbeFailures])
 	r.Server = Server{counters[CounterServerCores], int64(counters[CounterServerRSS]), int64(counters[CounterServerDisk])}
 	r.LoadGenerator = LoadGenerator{WorkerCount: len(summaries), CPUCores: counters[CounterWorkerCores], Sharing: sharingDescription}
 }
 
-func (r *Report) addLatencies(summaries []*history.Summary) {
-	var all []*history.Second
-	bySecond := map[int][]*history.Second{}
+func (r *Report) addSaturation(summaries []*history.Summary) {
 	scheduleLag, generator := &history.Histogram{}, &r.LoadGenerator
 	for _, summary := range summaries {
-		all = append(all, summary.Seconds...)
-		for index, second := range summary.Seconds {
-			bySecond[index] = append(bySecond[index], second)
-		}
 		scheduleLag.Merge(summary.ScheduleLag)
 		generator.MachineCPUFraction = max(generator.MachineCPUFraction, summary.MachineCpuFraction)
 		if summary.ScheduleLag.ComputeQuantile(0.99) > maxScheduleLag || summary.MachineCpuFraction > maxMachineCPUFraction {
@@ -79,24 +78,6 @@ func (r *Report) addLatencies(summaries []*history.Summary) {
 		}
 	}
 	generator.ScheduleLagMs = computeQuantiles(scheduleLag)
-	r.Traffic.Latencies = mergeLatencies(all)
-	for index := range len(bySecond) {
-		r.Timeline = append(r.Timeline, mergeLatencies(bySecond[index]))
-	}
-}
-
-func mergeLatencies(seconds []*history.Second) Latencies {
-	var acknowledgements, deliveries history.Histogram
-	for _, second := range seconds {
-		acknowledgements.Merge(second.Acknowledgements)
-		deliveries.Merge(second.Deliveries)
-	}
-	return Latencies{computeQuantiles(&acknowledgements), computeQuantiles(&deliveries)}
-}
-
-func computeQuantiles(h *history.Histogram) Quantiles {
-	computeMs := func(fraction float64) float64 { return float64(h.ComputeQuantile(fraction).Microseconds()) / 1e3 }
-	return Quantiles{computeMs(0.5), computeMs(0.99), computeMs(1), h.CountSamples()}
 }
 
 func buildRevocation(revocation *history.Revocation, result check.RevocationResult) Revocation {

@@ -13,6 +13,7 @@ const (
 	CounterCommits       = "commits"
 	CounterDeliveries    = "deliveries"
 	CounterSuperseded    = "superseded"
+	CounterProbeFailures = "probe_failures"
 	CounterWorkerCores   = "worker_cores"
 	CounterServerCores   = "server_cores"
 	CounterServerRSS     = "server_peak_rss_bytes"
@@ -30,6 +31,7 @@ type Report struct {
 	Checked       map[string]uint64 `json:"checked"`
 	Population    Population        `json:"population"`
 	Traffic       Traffic           `json:"traffic"`
+	Probe         Probe             `json:"probe"`
 	Server        Server            `json:"server"`
 	LoadGenerator LoadGenerator     `json:"load_generator"`
 	Revocations   []Revocation      `json:"revocations"`
@@ -81,6 +83,14 @@ type Latencies struct {
 	DeliveryMs Quantiles `json:"delivery_ms"`
 }
 
+// LatencySummary holds the latencies of the whole measured phase and of some of its seconds.
+type LatencySummary struct {
+	Latencies
+	OutsideFaults Latencies `json:"outside_faults"`
+	// DuringRevocations covers the seconds outside faults in which some revocation was not yet done.
+	DuringRevocations Latencies `json:"during_revocations"`
+}
+
 // Traffic describes the background operations.
 type Traffic struct {
 	MessagesPerSecond   float64           `json:"messages_per_second"`
@@ -89,7 +99,14 @@ type Traffic struct {
 	FailedRequestCount  uint64            `json:"failed_requests"`
 	Failures            map[string]uint64 `json:"failures"`
 	SupersededCount     int               `json:"superseded_requests"`
-	Latencies
+	LatencySummary
+}
+
+// Probe describes the messages of the latency probe, which runs in a process of its own.
+type Probe struct {
+	LatencySummary
+	FailureCount int         `json:"failed_messages"`
+	Timeline     []Latencies `json:"timeline"`
 }
 
 // Server describes the node processes. It is zero for an external cluster.
@@ -117,4 +134,8 @@ type Fault struct {
 	Nodes        []uint32 `json:"nodes"`
 	StartSeconds float64  `json:"start_seconds"`
 	EndSeconds   float64  `json:"end_seconds"`
+	// RecoverySeconds runs from the fault's start, and HealRecoverySeconds from its end, until the
+	// probe's latency is normal.
+	RecoverySeconds     float64 `json:"recovery_seconds"`
+	HealRecoverySeconds float64 `json:"heal_recovery_seconds"`
 }

@@ -14,8 +14,12 @@ func (r *Report) WriteSummary(output io.Writer) {
 		r.Workload, r.Seed, p.UserCount, p.DeviceCount, p.OnlineDeviceCount, p.MembershipCount, p.SetupSeconds)
 	fmt.Fprintf(output, "traffic: %.0f messages/s, %.0f commits/s, %.0f deliveries/s, %d failed, %d superseded\n",
 		t.MessagesPerSecond, t.CommitsPerSecond, t.DeliveriesPerSecond, t.FailedRequestCount, t.SupersededCount)
-	fmt.Fprintf(output, "latency p50/p99/max: acknowledgement %.1f/%.1f/%.1f ms, delivery %.1f/%.1f/%.1f ms\n",
-		t.AckMs.P50, t.AckMs.P99, t.AckMs.Max, t.DeliveryMs.P50, t.DeliveryMs.P99, t.DeliveryMs.Max)
+	t.writeLines(output, "traffic")
+	r.Probe.writeLines(output, fmt.Sprintf("probe (%d failed)", r.Probe.FailureCount))
+	for _, f := range r.Faults {
+		fmt.Fprintf(output, "fault %q of nodes %v from %.1f to %.1f s: latency normal %.1f s after its start and %.1f s after its end\n",
+			f.Kind, f.Nodes, f.StartSeconds, f.EndSeconds, f.RecoverySeconds, f.HealRecoverySeconds)
+	}
 	fmt.Fprintf(output, "server: %.2f cores, %d MB peak memory, %d MB on disk\n", r.Server.CPUCores, r.Server.PeakRSSBytes/1e6, r.Server.DiskBytes/1e6)
 	fmt.Fprintf(output, "load generator: %.2f cores, machine %.0f%% busy, start lag p99 %.1f ms, saturated: %t\n",
 		g.CPUCores, 100*g.MachineCPUFraction, g.ScheduleLagMs.P99, g.IsSaturated)
@@ -31,6 +35,17 @@ func (r *Report) WriteSummary(output io.Writer) {
 	}
 	for _, violation := range r.Violations {
 		fmt.Fprintf(output, "violation of %s: %q\n", violation.Promise, violation.Detail)
+	}
+}
+
+// writeLines omits a part of the measured phase that has no samples or all of them.
+func (s *LatencySummary) writeLines(output io.Writer, source string) {
+	for index, l := range []Latencies{s.Latencies, s.OutsideFaults, s.DuringRevocations} {
+		if index == 0 || l.AckMs.SampleCount > 0 && l != s.Latencies {
+			fmt.Fprintf(output, "%s%s, p50/p99/max: acknowledgement %.1f/%.1f/%.1f ms, delivery %.1f/%.1f/%.1f ms\n",
+				source, [...]string{"", " outside faults", " during revocations"}[index],
+				l.AckMs.P50, l.AckMs.P99, l.AckMs.Max, l.DeliveryMs.P50, l.DeliveryMs.P99, l.DeliveryMs.Max)
+		}
 	}
 }
 

@@ -39,9 +39,7 @@ type metrics struct {
 
 func newMetrics(duration time.Duration) *metrics {
 	m := &metrics{duration: duration, summary: &history.Summary{Counters: map[string]float64{}, Failures: map[string]uint64{}, ScheduleLag: &history.Histogram{}}}
-	for range (duration + time.Second - 1) / time.Second {
-		m.summary.Seconds = append(m.summary.Seconds, &history.Second{Acknowledgements: &history.Histogram{}, Deliveries: &history.Histogram{}})
-	}
+	m.summary.Seconds = history.NewSeconds(duration)
 	for index := range m.deliveries {
 		m.deliveries[index].bySecond = make([]history.Histogram, len(m.summary.Seconds))
 	}

@@ -22,6 +22,7 @@ import (
 	"korvel.example/korvel/internal/profile"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/plan"
+	"korvel.example/korvel/internal/sim/probe"
 	"korvel.example/korvel/internal/sim/workload"
 )
 
@@ -65,6 +66,7 @@ type worker struct {
 	clients, nodeClients []*transport.Client
 	shared               *device.Shared
 	barrier              *barrier
+	latencyProbe         *probe.Process // nil except in the last worker
 
 	localUsers  []int
 	devices     []*simulatedDevice // by plan index; nil for another worker's
@@ -128,7 +130,7 @@ func (w *worker) selectPhases() (phases []func(context.Context) error, err error
 			return nil, fmt.Errorf("copy the cluster of population %s: %w", w.LoadPopulation, err)
 		}
 	}
-	return append(phases, createPopulation, w.prepareRevocations, w.runMeasuredPhase, w.verifyRun), nil
+	return append(phases, createPopulation, w.prepareRevocations, w.startLatencyProbe, w.runMeasuredPhase, w.verifyRun), nil
 }
 
 func (w *worker) connectCluster(ctx context.Context) (err error) {
@@ -167,6 +169,7 @@ func (w *worker) runMeasuredPhase(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	healed := make(chan struct{})
 	tasks.Go(func() { w.runTraffic(ctx, start) })
+	tasks.Go(func() { w.runLatencyProbe(start) })
 	tasks.Go(func() { w.measureUsage(measured, start) })
 	tasks.Go(func() {
 		w.runFaults(measured, start)
@@ -180,6 +183,9 @@ func (w *worker) runMeasuredPhase(ctx context.Context) error {
 }
 
 func (w *worker) stopProcesses() {
+	if w.latencyProbe != nil {
+		w.latencyProbe.Stop()
+	}
 	for _, r := range w.revocations {
 		r.closeSiblings()
 	}

@@ -1,0 +1,87 @@
+package report
+
+import (
+	"math"
+	"slices"
+
+	"korvel.example/korvel/internal/sim/history"
+)
+
+const (
+	// A fault affects the operations scheduled from faultLeadSeconds before it, which may still be in
+	// flight, until faultSettleSeconds after it.
+	faultLeadSeconds, faultSettleSeconds = 1, 5
+	// A second is normal if each p99 is within its limit here or twice the p99 outside faults.
+	normalAckMs, normalDeliveryMs = 50, 250
+)
+
+// mergeSeconds returns the sum of the timelines that getSeconds selects from summaries.
+func mergeSeconds(summaries []*history.Summary, getSeconds func(*history.Summary) []*history.Second) (merged []*history.Second) {
+	for _, summary := range summaries {
+		for index, second := range getSeconds(summary) {
+			if index == len(merged) {
+				merged = append(merged, history.NewSecond())
+			}
+			merged[index].Merge(second)
+		}
+	}
+	return merged
+}
+
+// addLatencies needs r.Faults and r.Revocations.
+func (r *Report) addLatencies(summaries []*history.Summary) {
+	r.Traffic.LatencySummary, r.Timeline = r.summarizeLatency(mergeSeconds(summaries, (*history.Summary).GetSeconds))
+	r.Probe.LatencySummary, r.Probe.Timeline = r.summarizeLatency(mergeSeconds(summaries, (*history.Summary).GetProbeSeconds))
+	for index := range r.Faults {
+		fault := &r.Faults[index]
+		fault.RecoverySeconds = r.Probe.computeRecoverySeconds(fault.StartSeconds, fault.EndSeconds)
+		fault.HealRecoverySeconds = r.Probe.computeRecoverySeconds(fault.EndSeconds, fault.EndSeconds+faultSettleSeconds)
+	}
+}
+
+func (r *Report) summarizeLatency(seconds []*history.Second) (summary LatencySummary, timeline []Latencies) {
+	all, outsideFaults, duringRevocations := history.NewSecond(), history.NewSecond(), history.NewSecond()
+	for index, second := range seconds {
+		overlaps := func(start, end float64) bool { return start < float64(index+1) && float64(index) < end }
+		timeline = append(timeline, computeLatencies(second))
+		all.Merge(second)
+		if slices.ContainsFunc(r.Faults, func(f Fault) bool { return overlaps(f.StartSeconds-faultLeadSeconds, f.EndSeconds+faultSettleSeconds) }) {
+			continue
+		}
+		outsideFaults.Merge(second)
+		if slices.ContainsFunc(r.Revocations, func(v Revocation) bool { return overlaps(v.ReportedSeconds, v.getDoneSeconds()) }) {
+			duringRevocations.Merge(second)
+		}
+	}
+	return LatencySummary{computeLatencies(all), computeLatencies(outsideFaults), computeLatencies(duringRevocations)}, timeline
+}
+
+func (r *Revocation) getDoneSeconds() float64 {
+	if r.DoneMs == nil {
+		return math.Inf(1)
+	}
+	return r.ReportedSeconds + *r.DoneMs/1e3
+}
+
+// computeRecoverySeconds returns the time from start to the end of the last abnormal second that
+// ends by end, or of the abnormal seconds that directly follow it.
+func (p *Probe) computeRecoverySeconds(start, end float64) (recoverySeconds float64) {
+	maxAckMs, maxDeliveryMs := max(normalAckMs, 2*p.OutsideFaults.AckMs.P99), max(normalDeliveryMs, 2*p.OutsideFaults.DeliveryMs.P99)
+	isAbnormal := true
+	for index := max(int(start), 0); index < len(p.Timeline) && (float64(index+1) <= end || isAbnormal); index++ {
+		second := p.Timeline[index]
+		if isAbnormal = second.AckMs.P99 > maxAckMs || second.DeliveryMs.P99 > maxDeliveryMs; isAbnormal {
+			recoverySeconds = float64(index+1) - start
+		}
+	}
+	return recoverySeconds
+}
+
+func computeLatencies(second *history.Second) Latencies {
+	return Latencies{computeQuantiles(second.Acknowledgements), computeQuantiles(second.Deliveries)}
+}
+
+func computeQuantiles(h *history.Histogram) Quantiles {
+	computeMs := func(fraction float64) float64 { return float64(h.ComputeQuantile(fraction).Microseconds()) / 1e3 }
+	return Quantiles{computeMs(0.5), computeMs(0.99), computeMs(1), h.CountSamples()}
+}
