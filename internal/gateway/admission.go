@@ -5,7 +5,6 @@ import (
 	"hash/maphash"
 	"runtime"
 	"sync/atomic"
-	"time"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -18,7 +17,7 @@ const (
 	maxSubscriptionsPerSession = 65536
 	// requestOverheadBytes is charged for each request in addition to its size.
 	requestOverheadBytes = 4 << 10
-	// fairShareBytes is what a session may have in flight while the node is congested.
+	// fairShareBytes is what a session or group may have in flight before it yields to others.
 	fairShareBytes   = 8 * requestOverheadBytes
 	groupBucketCount = 1 << 14
 )
@@ -62,22 +61,23 @@ type admission struct {
 	seed     maphash.Seed
 	node     usage
 	groups   [groupBucketCount]usage
-	windows  []*window
+	// Authentications and subscriptions together have the budget of one shard, and so do long polls.
+	sessionSetups, longPolls usage
 
 	admittedCount, refusedCount, retryDelay atomic.Int64
 }
 
-// permit is the share of the budgets that one request holds. group may be nil.
+// permit is the share of the budgets that one request holds. shard and group may be nil.
 type permit struct {
-	cost                 int64
-	node, session, group *usage
-	shard                *window
-	startTime            time.Duration
+	cost                        int64
+	node, session, shard, group *usage
 }
 
 func (a *admission) newPermit(s *session, byteCount int) permit {
-	return permit{cost: int64(byteCount) + requestOverheadBytes, node: &a.node, session: &s.usage, startTime: readClock()}
+	return permit{cost: int64(byteCount) + requestOverheadBytes, node: &a.node, session: &s.usage}
 }
+
+func (a *admission) getMaxShardBytes() int64 { return a.maxBytes / 4 }
 
 func (a *admission) getGroupUsage(id []byte) *usage {
 	return &a.groups[maphash.Bytes(a.seed, id)%groupBucketCount]
@@ -87,15 +87,14 @@ func (a *admission) getGroupUsage(id []byte) *usage {
 // limit takes a request of any size.
 func (a *admission) findExhaustedScope(p permit, hasPriority bool) string {
 	node, session := p.node.Load(), p.session.Load()
-	shard, limit := p.shard.usage.Load(), p.shard.limit.Load()
 	switch {
 	case hasPriority && session < a.maxBytes/4 && node < 2*a.maxBytes:
 		return ""
-	case session >= a.maxBytes/8, session >= fairShareBytes && (node >= a.maxBytes/2 || shard >= limit*3/4):
+	case session >= a.maxBytes/8, session >= fairShareBytes && node >= a.maxBytes/2:
 		return "session"
-	case p.group != nil && p.group.Load() >= min(a.maxBytes/32, limit/2):
+	case p.group != nil && p.group.Load() >= a.maxBytes/16:
 		return "group"
-	case shard >= limit:
+	case p.shard != nil && p.shard.Load() >= a.getMaxShardBytes():
 		return "shard"
 	case node >= a.maxBytes:
 		return "node"
@@ -106,13 +105,15 @@ func (a *admission) findExhaustedScope(p permit, hasPriority bool) string {
 func (p permit) release() { p.addUsage(-p.cost) }
 
 func (p permit) addUsage(delta int64) {
-	p.node.Add(delta)
-	p.session.Add(delta)
-	// One large request must not fill a small window.
-	delta = min(max(delta, -maxWindowCostBytes), maxWindowCostBytes)
-	if p.shard.usage.Add(delta); p.group != nil {
-		p.group.Add(delta)
+	for _, scope := range [...]*usage{p.node, p.session, p.shard, p.group} {
+		if scope != nil {
+			scope.Add(delta)
+		}
 	}
+}
+
+func (p permit) exceedsFairShare() bool {
+	return p.session.Load()-p.cost >= fairShareBytes || p.group != nil && p.group.Load()-p.cost >= fairShareBytes
 }
 
 // acquirePermit charges p to its scopes, or returns an OVERLOADED error.

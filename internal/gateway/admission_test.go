@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -26,6 +27,14 @@ func (s *testSession) sendUntilRefused(selectGroup func() groupID) *korvelv1.Res
 			return response
 		}
 	}
+}
+
+func openSessions(t *testing.T, g *Gateway, count int) (sessions []*testSession) {
+	client := connectClient(t, g)
+	for index := range count {
+		sessions = append(sessions, client.openSession(fmt.Sprint("user", index)))
+	}
+	return sessions
 }
 
 func newGroupGenerator() func() groupID {
@@ -54,10 +63,7 @@ func TestOneSessionOrGroupCannotStarveOthers(t *testing.T) {
 func TestRevocationAndRefreshPassSaturatedNode(t *testing.T) {
 	runWithGateway(t, smallLimits, func(t *testing.T, b *backend, g *Gateway) {
 		client, selectGroup := connectClient(t, g), newGroupGenerator()
-		var sessions []*testSession
-		for index := range 60 {
-			sessions = append(sessions, client.openSession(fmt.Sprint("user", index)))
-		}
+		sessions := openSessions(t, g, 60)
 		phone := client.openSession("kofi")
 		b.holdReplies(servicepb.MethodDeviceRequest)
 		for _, s := range sessions {
@@ -127,11 +133,7 @@ func TestUnenrolledKeysCannotExhaustSessions(t *testing.T) {
 // The shards serve 1,000 requests a second in arrival order, and clients offer 3,000.
 func TestOverloadKeepsSharedQueueShort(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
-		client, selectGroup := connectClient(t, g), newGroupGenerator()
-		var sessions []*testSession
-		for index := range 30 {
-			sessions = append(sessions, client.openSession(fmt.Sprint("user", index)))
-		}
+		sessions, selectGroup := openSessions(t, g, 30), newGroupGenerator()
 		const stepCount, servedPerStep = 1000, 10
 		queue, servedCount, maxQueueLength := b.holdReplies(servicepb.MethodDeviceRequest), 0, 0
 		for range stepCount {
@@ -153,24 +155,102 @@ func TestOverloadKeepsSharedQueueShort(t *testing.T) {
 }
 
 func TestWindowRecoversAfterCongestion(t *testing.T) {
-	a := &admission{maxBytes: Limits{}.WithDefaults().MaxRequestBytes}
-	w := a.addWindow(otherLatencyTarget)
-	runIntervals := func(latency time.Duration, usage int64) int64 {
+	const maxSize = 16384
+	w, now := newWindow(otherLatencyTarget, maxSize), readClock()
+	runIntervals := func(latency time.Duration, activeCount int) int {
 		for range 12 {
-			w.usage.Store(usage)
-			now := readClock()
-			w.recordCompletion(now, now+latency)
-			w.adjustLimit(a.getMaxWindowBytes())
+			w.activeCount = activeCount + 1
+			w.releaseSlot(now, now+latency, true)
+			w.adjustSize(now)
 		}
-		return w.limit.Load()
+		return w.size
 	}
-	if limit := runIntervals(time.Second, maxWindowCostBytes); limit != a.getMaxWindowBytes() {
-		t.Errorf("single slow requests reduced the limit to %d", limit)
+	runIntervals(time.Millisecond, 0)
+	if size := runIntervals(time.Second, 2); size != maxSize {
+		t.Errorf("single slow requests reduced the size to %d", size)
 	}
-	if limit := runIntervals(time.Second, minWindowBytes); limit != minWindowBytes {
-		t.Errorf("the limit under congestion is %d, expected %d", limit, minWindowBytes)
+	if size := runIntervals(time.Second, minWindowSize); size != minWindowSize {
+		t.Errorf("the size under congestion is %d, expected %d", size, minWindowSize)
 	}
-	if limit := runIntervals(0, minWindowBytes); limit != a.getMaxWindowBytes() {
-		t.Errorf("the limit after congestion is %d, expected %d", limit, a.getMaxWindowBytes())
+	if size := runIntervals(0, minWindowSize); size != maxSize {
+		t.Errorf("the size after congestion is %d, expected %d", size, maxSize)
 	}
+}
+
+// The shards have unlimited capacity, and a latency that depends only on the time.
+func TestNothingIsShedBelowCapacity(t *testing.T) {
+	const normalLatency = 5 * time.Millisecond
+	for name, getLatency := range map[string]func(elapsed time.Duration) time.Duration{
+		"distant replicas": func(time.Duration) time.Duration { return 400 * time.Millisecond },
+		"failovers": func(elapsed time.Duration) time.Duration {
+			return max(normalLatency, 2*time.Second-(elapsed+2*time.Second)%(3*time.Second))
+		},
+		"latency spikes": func(elapsed time.Duration) time.Duration {
+			return normalLatency + elapsed/time.Second%2*300*time.Millisecond
+		},
+	} {
+		runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+			sessions, selectGroup, start := openSessions(t, g, 30), newGroupGenerator(), time.Now()
+			b.interceptReply.Store(new(func(_ shard.Request, send func()) { time.AfterFunc(getLatency(time.Since(start)), send) }))
+			var ids []uint64
+			for ; time.Since(start) < 5*time.Second; time.Sleep(10 * time.Millisecond) {
+				for _, s := range sessions {
+					ids = append(ids, s.sendRequest(buildSend(selectGroup(), 1)))
+				}
+			}
+			for _, id := range ids {
+				if refusal := sessions[0].waitForResponse(id).GetError(); refusal != nil {
+					t.Fatalf("%s: request %d was refused: %v", name, id, refusal)
+				}
+			}
+		})
+	}
+}
+
+// fillWindow makes heavy occupy every slot of testGroup's window, and queue as many requests again.
+func fillWindow(b *backend, g *Gateway, heavy *testSession) (replies <-chan func(), lastID uint64) {
+	w := g.shardWindows[servicepb.LocateGroup(testLayout, testGroup[:])].send
+	w.mutex.Lock()
+	w.size, w.maxSize = minWindowSize, minWindowSize
+	w.mutex.Unlock()
+	replies = b.holdReplies(servicepb.MethodDeviceRequest)
+	for range 2 * minWindowSize {
+		lastID = heavy.sendRequest(buildSend(testGroup, 1))
+	}
+	synctest.Wait()
+	return replies, lastID
+}
+
+func TestWindowServesLightSessionFirstAndShedsAfterTimeout(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		sessions, selectGroup := openSessions(t, g, 2), newGroupGenerator()
+		replies, lastID := fillWindow(b, g, sessions[0])
+		otherGroup := selectGroup()
+		for g.getGroupTable(otherGroup[:]) != g.getGroupTable(testGroup[:]) {
+			otherGroup = selectGroup()
+		}
+		sessions[1].sendRequest(buildSend(otherGroup, 1))
+		synctest.Wait()
+		(<-replies)()
+		synctest.Wait()
+		if served := b.listServed(); len(served) != minWindowSize+1 || served[minWindowSize].Caller.User != sessions[1].user {
+			t.Errorf("%d requests were served, expected the light session's as number %d", len(served), minWindowSize+1)
+		}
+		sessions[0].expectResponseCode(lastID, korvelv1.Error_OVERLOADED)
+	})
+}
+
+// P6
+func TestQueuedRequestOfRevokedDeviceIsNotServed(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		stolen := connectClient(t, g).openSession("kofi")
+		replies, lastID := fillWindow(b, g, stolen)
+		b.revokeDevice(stolen.user, stolen.getPublicKey())
+		synctest.Wait()
+		(<-replies)()
+		stolen.expectResponseCode(lastID, korvelv1.Error_DEVICE_REVOKED)
+		if count := len(b.listServed()); count != minWindowSize {
+			t.Errorf("%d requests were served, expected %d", count, minWindowSize)
+		}
+	})
 }

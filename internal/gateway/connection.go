@@ -169,7 +169,7 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 		lease: g.leases[servicepb.LocateAccount(g.layout, input.User).Index()],
 	}
 	permit := g.admission.newPermit(s, authenticationBytes)
-	permit.shard = g.sessionSetupWindow
+	permit.shard = &g.admission.sessionSetups
 	if refusal := g.acquirePermit(permit, false); refusal != nil {
 		return refusal
 	}

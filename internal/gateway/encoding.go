@@ -21,6 +21,7 @@ var (
 	fieldAccountUpdates    = findField(&korvelv1.ServerFrame{}, "account_updates")
 	fieldSessionEnds       = findField(&korvelv1.ServerFrame{}, "session_ends")
 	fieldResponseAccount   = findField(&korvelv1.Response{}, "account")
+	fieldResponseError     = findField(&korvelv1.Response{}, "error")
 	fieldRevocationCount   = findField(&korvelv1.AccountUpdate{}, "revocation_count")
 	fieldResponseID        = findField(&korvelv1.Response{}, "id")
 	fieldGroupSessionIDs   = findField(&korvelv1.GroupUpdate{}, "session_ids")

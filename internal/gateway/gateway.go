@@ -56,13 +56,9 @@ type Gateway struct {
 	groupTables   []*groupTable
 	shardWindows  map[shard.ID]shardWindows
 
-	generation atomic.Pointer[connectionGeneration]
-	isDraining atomic.Bool
-	admission  admission
-	// sessionSetupWindow gives authentications and subscriptions together the budget of one shard.
-	// It records no latency, because one unavailable shard would shrink it for all.
-	sessionSetupWindow   *window
-	unlimitedWindow      window
+	generation           atomic.Pointer[connectionGeneration]
+	isDraining           atomic.Bool
+	admission            admission
 	serialNumber         atomic.Uint64
 	socketCount          atomic.Int64
 	inputBytes           atomic.Int64
@@ -79,8 +75,6 @@ func Start(config Config) *Gateway {
 	}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.admission.maxBytes, g.admission.seed = g.limits.MaxRequestBytes, maphash.MakeSeed()
-	g.sessionSetupWindow = g.admission.addWindow(0)
-	g.unlimitedWindow.limit.Store(2 * g.limits.MaxRequestBytes)
 	g.metrics, g.chunks = newMetrics(), newChunkCache()
 	g.generation.Store(newConnectionGeneration())
 	for _, id := range g.layout.ListShards(shard.KindAccount) {
@@ -103,7 +97,8 @@ func Start(config Config) *Gateway {
 
 func (g *Gateway) startFeed(f *feed, id shard.ID, table topicTable) {
 	f.router, f.id, f.table, f.wake = g.router, id, table, make(wakeSignal, 1)
-	g.shardWindows[id] = shardWindows{g.admission.addWindow(sendLatencyTarget), g.admission.addWindow(otherLatencyTarget)}
+	maxSize := max(minWindowSize, int(g.admission.getMaxShardBytes()/requestOverheadBytes))
+	g.shardWindows[id] = shardWindows{newWindow(sendLatencyTarget, maxSize), newWindow(otherLatencyTarget, maxSize)}
 	g.goroutines.Go(func() { f.run(g.ctx) })
 }
 

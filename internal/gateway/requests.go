@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync/atomic"
+	"time"
 
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
@@ -22,6 +23,11 @@ type forwardedCall struct {
 	shardID shard.ID
 	permit  permit
 	encoded []byte
+	window  *window
+	// isServed means that the shard replied with something other than an error.
+	isServed bool
+
+	arrivalTime, dispatchTime time.Duration
 }
 
 func (s *session) forwardRequest(r request) *korvelv1.Error {
@@ -31,27 +37,42 @@ func (s *session) forwardRequest(r request) *korvelv1.Error {
 		return refusal
 	}
 	permit := g.admission.newPermit(s, len(r.encoded))
-	if permit.shard = g.shardWindows[shardID].other; r.kind.name == "send" {
-		permit.shard = g.shardWindows[shardID].send
+	w := g.shardWindows[shardID].other
+	if r.kind.name == "send" {
+		w = g.shardWindows[shardID].send
 	}
 	hasPriority := r.kind.hasPriority || r.kind.name != "send" && s.isRefreshing()
-	if hasPriority || r.kind.waitsInShard {
-		permit.shard = &g.unlimitedWindow // its latency says nothing about congestion
-	} else if r.kind.destination == destinationGroup {
-		permit.group = g.admission.getGroupUsage(r.groupID)
+	switch {
+	case hasPriority:
+	case r.kind.waitsInShard:
+		permit.shard = &g.admission.longPolls
+	case r.kind.destination == destinationGroup:
+		permit.shard, permit.group = &w.usage, g.admission.getGroupUsage(r.groupID)
+	default:
+		permit.shard = &w.usage
 	}
 	if refusal := g.acquirePermit(permit, hasPriority); refusal != nil {
 		return refusal
 	}
 	// Copying the request releases its frame. The caller is appended once it is authenticated.
 	encoded := appendMessageField(make([]byte, 0, len(r.encoded)+len(s.user)+64), fieldDeviceRequest, r.encoded, nil)
-	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, permit: permit, encoded: encoded}
-	if s.isOpen.Load() && s.isServable(permit.startTime) {
-		call.start(nil)
+	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, permit: permit, encoded: encoded, arrivalTime: readClock()}
+	if hasPriority || r.kind.waitsInShard {
+		call.dispatch(nil, call.arrivalTime) // its latency says nothing about congestion
 	} else {
-		s.callWhenServable(call.start)
+		w.submitCall(call)
 	}
 	return nil
+}
+
+// dispatch sends c, which holds a slot of w unless w is nil, once its session is servable.
+func (c *forwardedCall) dispatch(w *window, now time.Duration) {
+	c.window, c.dispatchTime = w, now
+	if s := c.session; s.isOpen.Load() && s.isServable(now) {
+		c.start(nil)
+	} else {
+		s.callWhenServable(c.start)
+	}
 }
 
 func (s *session) locateShard(r request) (shard.ID, *korvelv1.Error) {
@@ -110,6 +131,7 @@ func (c *forwardedCall) sendChunkedRequest(method shard.Method, payload []byte) 
 }
 
 func (c *forwardedCall) handleReply(response []byte, err error) {
+	c.isServed = err == nil && !findEncodedField(response, fieldResponseError).isBytes
 	if c.kind.hasPriority {
 		c.session.observeResponse(response)
 	}
@@ -138,14 +160,20 @@ func (c *forwardedCall) withholdResponse(cause *korvelv1.Error) {
 
 func (c *forwardedCall) fail(refusal *korvelv1.Error) {
 	c.session.connection.gateway.metrics.failedRequests.WithLabelValues(refusal.Code.String()).Inc()
+	c.refuse(refusal)
+}
+
+func (c *forwardedCall) refuse(refusal *korvelv1.Error) {
 	c.respond(encodeMessage(servicepb.NewErrorResponse(refusal)))
 }
 
 func (c *forwardedCall) respond(response []byte) {
 	connection := c.session.connection
 	now := readClock()
-	c.permit.shard.recordCompletion(c.permit.startTime, now)
-	connection.gateway.metrics.requestDurations[c.kind].Observe((now - c.permit.startTime).Seconds())
+	if c.window != nil {
+		c.window.releaseSlot(c.dispatchTime, now, c.isServed)
+	}
+	connection.gateway.metrics.requestDurations[c.kind].Observe((now - c.arrivalTime).Seconds())
 	connection.outbox.sendResponse(c.id, response)
 	c.permit.release()
 }
@@ -174,7 +202,7 @@ func (s *session) subscribe(r request) *korvelv1.Error {
 		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the session would have %d subscriptions, the limit is %d", total, maxSubscriptionsPerSession)
 	}
 	call := &subscribeCall{outbox: &s.connection.outbox, id: r.id, permit: g.admission.newPermit(s, len(input.Groups)*subscriptionBytes)}
-	call.permit.shard = g.sessionSetupWindow
+	call.permit.shard = &g.admission.sessionSetups
 	if refusal := g.acquirePermit(call.permit, s.isRefreshing()); refusal != nil {
 		return refusal
 	}

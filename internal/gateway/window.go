@@ -1,0 +1,148 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// A shard is congested when most requests exceed its base latency by more than their target.
+	sendLatencyTarget  = 150 * time.Millisecond
+	otherLatencyTarget = 400 * time.Millisecond
+	// The base latency is the lowest observed. It rises by baseLatencyDrift in each controlInterval,
+	// to follow a route that became slower. maxBaseLatency bounds what a standing queue adds to it.
+	baseLatencyDrift = 200 * time.Microsecond
+	maxBaseLatency   = 300 * time.Millisecond
+	minWindowSize    = 16
+	// queueTimeout is how long a request waits for a window before it is shed.
+	queueTimeout = 2 * time.Second
+)
+
+// window limits how many ordinary requests of one class are at one shard. It shrinks while they are
+// slow, so the queues that a revocation shares with them (peer connection, log, apply loop) stay
+// short whatever the hardware's capacity. Further requests wait in the window, so a burst or a
+// failover is no reason to shed. See journal/overload.md.
+type window struct {
+	latencyTarget time.Duration
+	maxSize       int
+	// usage includes the requests that wait.
+	usage usage
+
+	mutex             sync.Mutex
+	size, activeCount int
+	// queues[1] holds the requests of sessions and groups above their fair share, and is served last.
+	queues        [2][]*forwardedCall
+	isDispatching bool
+	baseLatency   time.Duration
+	// The completions of this interval: within a quarter of the target, within it, and after it.
+	fastCount, mediumCount, slowCount int
+	// decreaseTime excludes the requests that were dispatched under a larger size.
+	decreaseTime time.Duration
+}
+
+// shardWindows separates messages from requests that need public-key work or large reads.
+type shardWindows struct{ send, other *window }
+
+func newWindow(latencyTarget time.Duration, maxSize int) *window {
+	return &window{latencyTarget: latencyTarget, maxSize: maxSize, size: maxSize, baseLatency: maxBaseLatency}
+}
+
+// submitCall dispatches call as soon as it has a slot.
+func (w *window) submitCall(call *forwardedCall) {
+	w.mutex.Lock()
+	hasSlot := w.activeCount < w.size && !w.isDispatching
+	switch {
+	case hasSlot:
+		w.activeCount++
+	case call.permit.exceedsFairShare():
+		w.queues[1] = append(w.queues[1], call)
+	default:
+		w.queues[0] = append(w.queues[0], call)
+	}
+	w.mutex.Unlock()
+	if hasSlot {
+		call.dispatch(w, call.arrivalTime)
+	}
+}
+
+// releaseSlot records the latency of a dispatched call.
+func (w *window) releaseSlot(dispatchTime, now time.Duration, isServed bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if isServed {
+		w.baseLatency = min(w.baseLatency, now-dispatchTime)
+	}
+	// A commit that adds a member takes twice the round trips of the fastest request.
+	switch delay := now - dispatchTime - 2*w.baseLatency; {
+	case dispatchTime < w.decreaseTime:
+	case delay > w.latencyTarget:
+		w.slowCount++
+	case delay > w.latencyTarget/4:
+		w.mediumCount++
+	default:
+		w.fastCount++
+	}
+	w.activeCount--
+	w.startDispatcher()
+}
+
+// startDispatcher uses a goroutine because the caller may be a shard's apply loop.
+func (w *window) startDispatcher() {
+	if !w.isDispatching && w.activeCount < w.size && len(w.queues[0])+len(w.queues[1]) > 0 {
+		w.isDispatching = true
+		go func() {
+			for call := w.takeCall(); call != nil; call = w.takeCall() {
+				call.dispatch(w, readClock())
+			}
+		}()
+	}
+}
+
+// takeCall gives the next waiting call a slot. After it returns nil, the dispatcher must exit.
+func (w *window) takeCall() (call *forwardedCall) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for index, queue := range w.queues {
+		if len(queue) > 0 && w.activeCount < w.size {
+			call, queue[0], w.queues[index] = queue[0], nil, queue[1:]
+			w.activeCount++
+			return call
+		}
+	}
+	w.isDispatching = false
+	return nil
+}
+
+// takeExpiredCalls removes the calls that have waited for queueTimeout.
+func (w *window) takeExpiredCalls(now time.Duration) (expired []*forwardedCall) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for index, queue := range w.queues {
+		for len(queue) > 0 && now-queue[0].arrivalTime >= queueTimeout {
+			expired = append(expired, queue[0])
+			queue[0], queue = nil, queue[1:]
+		}
+		w.queues[index] = queue
+	}
+	return expired
+}
+
+// adjustSize is called once in each controlInterval.
+func (w *window) adjustSize(now time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
+	case w.activeCount <= minWindowSize/2 && !w.isDispatching:
+		w.size *= 2 // whatever is slow, this window has no queue
+	case w.slowCount > w.fastCount+w.mediumCount:
+		w.size, w.decreaseTime = min(w.size, w.activeCount)/2, now
+	case w.fastCount > w.mediumCount+w.slowCount:
+		w.size *= 2
+	case w.fastCount+w.mediumCount > 0:
+		w.size += w.size / 16
+	}
+	w.size = min(max(w.size, minWindowSize), w.maxSize)
+	w.fastCount, w.mediumCount, w.slowCount = 0, 0, 0
+	w.baseLatency = min(w.baseLatency+baseLatencyDrift, maxBaseLatency)
+	w.startDispatcher()
+}
