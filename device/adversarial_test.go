@@ -1,6 +1,7 @@
 package device_test
 
 import (
+	"errors"
 	"testing"
 
 	"korvel.example/korvel/device"
@@ -132,6 +133,31 @@ func TestRevocationAfterUndetectableMisuse(t *testing.T) {
 			h.requireDelivery(group, tablet, colleague, phone)
 			h.requireSuccess(fixture.VerifyAgreement(h.ctx, phone, tablet))
 		})
+	}
+}
+
+func TestWrongExternalKeyIsReplaced(t *testing.T) {
+	h := newHarness(t)
+	laptop, colleague := h.enrolUser(), h.enrolUser()
+	phone := h.linkDevice(laptop)
+	group := h.createGroup(colleague, laptop)
+	phone.Disconnect()
+	secrets, err := laptop.ExportSecrets()
+	h.requireNoError(errors.Join(err, laptop.Close()))
+	(&compromisedDevice{h, secrets, h.OpenSession(secrets.User, secrets.DeviceKey), group}).installRandomLeafWithWrongExternalKey()
+	h.waitUntil("the colleague has committed", func() bool {
+		state, err := colleague.GetGroup(group)
+		return err == nil && state.Epoch == secrets.Groups[group].Group.Epoch()+2
+	})
+
+	phone.Connect()
+	h.requireSuccess(phone.Revoke(h.ctx, laptop.ID()))
+	h.requireSuccess(phone.WatchRevocation(h.ctx, laptop.ID(), nil))
+	h.requireSuccess(phone.Send(h.ctx, group, nil))
+	for _, expected := range []device.EventKind{device.EventJoined, device.EventMessage} {
+		if event, err := colleague.Receive(h.ctx); err != nil || event.Kind != expected {
+			t.Fatalf("event is %+v, %v, expected kind %v", event, err, expected)
+		}
 	}
 }
 

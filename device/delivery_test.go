@@ -164,35 +164,3 @@ func TestDisconnectedDeviceResumes(t *testing.T) {
 	h.requireNoError(receiver.ReceiveProbe(h.ctx, probe))
 	h.requireDelivery(group, receiver, sender)
 }
-
-func TestMissedMembershipIsAGap(t *testing.T) {
-	h := newHarness(t)
-	sender, receiver := h.enrolUser(), h.enrolUser()
-	receiver.Disconnect()
-	group, err := sender.CreateGroupWith(h.ctx, receiver.User())
-	h.requireNoError(err)
-	missed, err := sender.Send(h.ctx, group, nil)
-	h.requireNoError(err)
-	h.requireSuccess(sender.RemoveMembers(h.ctx, group, receiver.User()))
-	h.requireSuccess(sender.AddMembers(h.ctx, group, receiver.User()))
-	receiver.Connect()
-	if gap := h.receiveEvent(receiver, device.EventGap); gap.Sequence > missed.Sequence || gap.LastSequence < missed.Sequence {
-		t.Fatalf("gap is %+v, expected it to cover sequence %d", gap, missed.Sequence)
-	}
-	h.requireDelivery(group, sender, receiver)
-}
-
-func TestRemoveAndAddInOneCommit(t *testing.T) {
-	h := newHarness(t)
-	committer, member := h.enrolUser(), h.enrolUser()
-	group := h.createGroup(committer, member)
-	keyPackage, err := committer.ClaimKeyPackage(h.ctx, member.User())
-	h.requireNoError(err)
-	position, err := committer.Commit(h.ctx, group, device.Change{Add: []*device.KeyPackage{keyPackage}, Remove: []string{member.User()}})
-	h.requireNoError(err)
-	h.receiveEvent(member, device.EventRemoved)
-	if joined := h.receiveEvent(member, device.EventJoined); joined.Sequence != position.Sequence {
-		t.Fatalf("joined at sequence %d, expected %d", joined.Sequence, position.Sequence)
-	}
-	h.requireDelivery(group, committer, member)
-}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
@@ -35,7 +36,10 @@ func (a *account) useGeneration(ctx context.Context, operationType virtualclient
 			return err
 		}
 		err = use(next)
-		if !isAnyError(err, errAccountBehind, credential.ErrInvalidSuccessor, virtualclient.ErrGenerationConsumed) && !hasCode(err, korvelv1.Error_STALE_CREDENTIAL) {
+		isOutdated := isAnyError(err, errAccountBehind, credential.ErrInvalidSuccessor, virtualclient.ErrGenerationConsumed) ||
+			hasCode(err, korvelv1.Error_STALE_CREDENTIAL)
+		// With ErrInvalidKeyPackage, the invalid successor is another user's.
+		if !isOutdated || errors.Is(err, mls.ErrInvalidKeyPackage) {
 			return err
 		}
 		if err := errors.Join(a.sync(ctx), sleep(ctx, computeBackoff(attemptCount, maxConflictDelay))); err != nil {

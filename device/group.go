@@ -68,7 +68,8 @@ type progress struct {
 	epoch uint64
 	// revocationCount and credentialEpoch are those of the own leaf's credential.
 	revocationCount, credentialEpoch uint64
-	// repairTime is when a lost group resyncs, or an active group commits the service's proposals.
+	// repairTime is when a lost group resyncs, or an active group commits the service's proposals
+	// or replaces a wrong GroupInfo.
 	// updateTime is when the leaf is updated. Both are Unix milliseconds, and zero if not set.
 	repairTime, updateTime int64
 }
@@ -80,6 +81,8 @@ type groupView struct {
 	membership *korvelv1.Membership
 	// head is the highest sequence known to exist.
 	head uint64
+	// reportedJoin is the sequence of the latest join that the group has reported.
+	reportedJoin uint64
 	// unusableJoin is the sequence of the latest join that the device could not follow.
 	unusableJoin uint64
 	// resyncSequence and acceptedCount describe this device's accepted commits, applied or not.
@@ -105,7 +108,7 @@ func (v groupView) isMember() bool {
 
 // getLatestJoin returns the sequence of the user's latest known Welcome, creation or external commit.
 func (v groupView) getLatestJoin() uint64 {
-	return max(v.membership.GetJoinSequence(), v.resyncSequence)
+	return max(v.membership.GetJoinSequence(), v.resyncSequence, v.reportedJoin)
 }
 
 func (v groupView) needsJoin() bool {

@@ -17,7 +17,7 @@ import (
 const firstUpdateDelay = time.Minute
 
 // errUnusableJoin wraps the reason for which a join can never be followed.
-var errUnusableJoin = errors.New("device: the latest join cannot be followed")
+var errUnusableJoin = errors.New("device: the join cannot be followed")
 
 // markUnusable wraps err, the failure to process join material, with errUnusableJoin if it is final.
 func markUnusable(err error) error {
@@ -31,13 +31,12 @@ func markUnusable(err error) error {
 type joinedState struct {
 	virtualclient.Joined
 	sequence uint64
-	// previousRemoval is the end of the user's previous membership, which the device may have missed.
-	previousRemoval uint64
-	// isResync reports that the user was already a member before sequence.
-	isResync bool
+	// previousMemberSequence is the user's last record before sequence, which the device may have missed.
+	previousMemberSequence uint64
+	externalKey            []byte
 }
 
-// join follows the user's latest Welcome, creation or external commit, if the group is not active.
+// join follows the user's next Welcome, creation or external commit, if the group is not active.
 // If that is impossible it returns nil and leaves the group inactive.
 func (g *group) join(ctx context.Context) error {
 	if g.getView().status == statusActive {
@@ -52,15 +51,10 @@ func (g *group) join(ctx context.Context) error {
 		return nil
 	}
 	defer g.schedule()
-	joined, err := g.downloadJoin(ctx, view)
-	if isAnyError(err, virtualclient.ErrUnknownKeyPackage, virtualclient.ErrUnknownEpoch) {
-		if err = g.device.account.syncEpochs(ctx); err == nil {
-			joined, err = g.downloadJoin(ctx, view)
-		}
-	}
+	joined, err := g.findUsableJoin(ctx, view)
 	if err == nil {
 		return g.update(func(t *transaction) error { return t.adoptJoin(joined) })
-	} else if !errors.Is(err, errUnusableJoin) && !isGone(err) {
+	} else if !isUnusable(err) {
 		return err
 	}
 	g.device.config.Logger.Info("join is unusable", "user", g.device.User(), "group", g.id, "error", err)
@@ -75,20 +69,44 @@ func (g *group) join(ctx context.Context) error {
 	return err
 }
 
-// isGone reports that the service does not have what was requested, or not for this user.
-func isGone(err error) bool {
-	return hasCode(err, korvelv1.Error_NOT_MEMBER, korvelv1.Error_NOT_FOUND, korvelv1.Error_EXPIRED)
+// isUnusable reports that join material is invalid, or that the service does not have it for this user.
+func isUnusable(err error) bool {
+	return errors.Is(err, errUnusableJoin) || hasCode(err, korvelv1.Error_NOT_MEMBER, korvelv1.Error_NOT_FOUND, korvelv1.Error_EXPIRED)
 }
 
-func (g *group) downloadJoin(ctx context.Context, view groupView) (*joinedState, error) {
+// findUsableJoin tries the earliest join that the device has missed, from which it can read the most
+// messages (P7), and then the latest.
+func (g *group) findUsableJoin(ctx context.Context, view groupView) (*joinedState, error) {
+	for minSequence := max(view.sequence, view.unusableJoin+1); ; minSequence = 0 {
+		join, err := g.downloadJoin(ctx, view, minSequence)
+		if err != nil {
+			return nil, err
+		}
+		joined, err := g.followJoin(ctx, view, join)
+		if isAnyError(err, virtualclient.ErrUnknownKeyPackage, virtualclient.ErrUnknownEpoch) {
+			if err = g.device.account.syncEpochs(ctx); err == nil {
+				joined, err = g.followJoin(ctx, view, join)
+			}
+		}
+		if minSequence == 0 || join.GetSequence() >= join.GetLatestSequence() || !isUnusable(err) {
+			return joined, err
+		}
+	}
+}
+
+func (g *group) downloadJoin(ctx context.Context, view groupView, minSequence uint64) (*korvelv1.GetJoinResponse, error) {
 	// The tree comes with the reply, which saves a round trip, only if it is likely to be used.
 	needsTree := g.device.mlsConfig.Cache == nil && view.needsJoin() && !view.isStale(g.device.account.revocationCount.Load())
-	request := &korvelv1.GetJoinRequest{OmitTree: !needsTree}
+	request := &korvelv1.GetJoinRequest{OmitTree: !needsTree, MinSequence: minSequence}
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetJoin{GetJoin: request}})
-	if err != nil {
-		return nil, err
-	}
-	join := response.GetJoin()
+	g.updateView(func(current *groupView) {
+		current.reportedJoin = max(current.reportedJoin, response.GetJoin().GetLatestSequence())
+		current.head = max(current.head, current.reportedJoin)
+	})
+	return response.GetJoin(), err
+}
+
+func (g *group) followJoin(ctx context.Context, view groupView, join *korvelv1.GetJoinResponse) (*joinedState, error) {
 	epoch := join.GetTreeEpoch()
 	if join.GetKind() == korvelv1.GetJoinResponse_EXTERNAL_COMMIT {
 		epoch++
@@ -103,7 +121,7 @@ func (g *group) downloadJoin(ctx context.Context, view groupView) (*joinedState,
 	}
 	joined, err := follow(ctx, join)
 	if err == nil {
-		joined.sequence, joined.previousRemoval = join.Sequence, join.PreviousRemovalSequence
+		joined.sequence, joined.previousMemberSequence, joined.externalKey = join.Sequence, join.PreviousMemberSequence, join.ExternalPub
 	}
 	return joined, err
 }
@@ -169,8 +187,7 @@ func (g *group) followSibling(ctx context.Context, join *korvelv1.GetJoinRespons
 	if err != nil {
 		return nil, markUnusable(err)
 	}
-	joined := virtualclient.Joined{Group: processed.Group, Operation: processed.Operation}
-	return &joinedState{Joined: joined, isResync: len(processed.Summary.Updated) > 0}, nil
+	return &joinedState{Joined: virtualclient.Joined{Group: processed.Group, Operation: processed.Operation}}, nil
 }
 
 // checkContext refuses the context of another group.
@@ -221,13 +238,14 @@ func (t *transaction) adoptJoin(joined *joinedState) error {
 	if err != nil {
 		return err
 	}
-	if t.status == statusLost || joined.isResync {
+	if t.status == statusLost {
 		t.reportGap(joined.sequence - 1)
 	} else {
-		t.reportGap(min(joined.previousRemoval, joined.sequence-1))
+		t.reportGap(min(joined.previousMemberSequence, joined.sequence-1))
 	}
 	t.sequence = joined.sequence
 	t.enterEpoch(joined.Group, ownLeaf, joined.Operation)
+	t.verifyExternalKey(joined.externalKey)
 	if joined.LastResort {
 		t.scheduleSelfUpdate(0, lastResortDelayPerMember)
 	} else if ownLeaf.Source == mls.LeafSourceKeyPackage {

@@ -24,7 +24,11 @@ type KeyPackage struct {
 
 // ClaimKeyPackage takes one of user's KeyPackages. A revocation by that user voids it.
 func (d *Device) ClaimKeyPackage(ctx context.Context, user string) (*KeyPackage, error) {
-	request := &korvelv1.ClaimKeyPackageRequest{User: user, ClaimId: generateRandomBytes(16)}
+	return d.claimKeyPackage(ctx, user, 0)
+}
+
+func (d *Device) claimKeyPackage(ctx context.Context, user string, minCredentialEpoch uint64) (*KeyPackage, error) {
+	request := &korvelv1.ClaimKeyPackageRequest{User: user, ClaimId: generateRandomBytes(16), MinCredentialEpoch: minCredentialEpoch}
 	response, err := d.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ClaimKeyPackage{ClaimKeyPackage: request}})
 	if hasCode(err, korvelv1.Error_NOT_FOUND) {
 		err = fmt.Errorf("%w: %w", ErrNoKeyPackage, err)

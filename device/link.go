@@ -158,7 +158,7 @@ func (g *group) importState(ctx context.Context, transferred *virtualclient.Tran
 	var tree *mls.Tree
 	if transferred.Context != nil {
 		var err error
-		if tree, err = g.obtainTree(ctx, transferred.Context, nil); err != nil && !isGone(err) && !errors.Is(err, errUnusableJoin) {
+		if tree, err = g.obtainTree(ctx, transferred.Context, nil); err != nil && !isUnusable(err) {
 			return err
 		}
 	}
@@ -190,7 +190,7 @@ func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
 		return ID{}, err
 	}
 	// The new device could not send from a leaf of the old last-resort package without a commit.
-	return ID(keyPackage.Leaf.SignatureKey), d.uploadKeyPackages(ctx, 0, true)
+	return ID(keyPackage.Leaf.SignatureKey), d.fillPool(ctx)
 }
 
 func (a *account) addDevice(ctx context.Context, keyPackage *mls.KeyPackage) error {

@@ -14,8 +14,8 @@ import (
 // maxClaimsPerUser bounds how often AddMembers replaces one user's rejected KeyPackage.
 const maxClaimsPerUser = 4
 
-// Change is the content of one commit. A user may be in both lists, which gives a member who is
-// locked out a new leaf.
+// Change is the content of one commit. A user may be in both lists, unless the KeyPackage has a lower
+// credential epoch than the leaf (I3): see ReplaceMembers.
 type Change struct {
 	Add    []*KeyPackage
 	Remove []string
@@ -56,6 +56,9 @@ func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Positio
 	}
 	for {
 		position, err := g.commit(ctx, plan)
+		if errors.Is(err, mls.ErrInvalidKeyPackage) {
+			return Position{}, fmt.Errorf("%w: %w", ErrKeyPackageRejected, err)
+		}
 		missing, isMissing := errors.AsType[*missingLeafError](err)
 		if !isMissing || missing.user == d.User() {
 			return position, err
@@ -77,13 +80,42 @@ func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Positio
 
 // AddMembers claims a KeyPackage of each user and adds them all in one commit.
 func (d *Device) AddMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
+	return d.claimAndCommit(ctx, id, users, Change{}, nil)
+}
+
+// ReplaceMembers removes users and adds them again in one commit. It restores members who cannot
+// follow the group, which would otherwise take one resync, and one epoch, for each.
+func (d *Device) ReplaceMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
+	if err := d.SyncGroup(ctx, id); err != nil {
+		return Position{}, err
+	}
+	credentialEpochs := map[string]uint64{}
+	err := d.getOrAddGroup(id).updateActive(func(t *transaction) error {
+		for _, user := range users {
+			_, leaf, err := t.mls.Tree().FindLeaf([]byte(user))
+			if leaf == nil {
+				return cmp.Or[error](err, &missingLeafError{user, id})
+			}
+			credentialEpochs[user] = readCredential(leaf.Credential).Epoch
+		}
+		return nil
+	})
+	if err != nil {
+		return Position{}, err
+	}
+	return d.claimAndCommit(ctx, id, users, Change{Remove: users}, credentialEpochs)
+}
+
+// claimAndCommit commits change with a KeyPackage of each of users.
+func (d *Device) claimAndCommit(ctx context.Context, id GroupID, users []string, change Change, minCredentialEpochs map[string]uint64) (Position, error) {
 	if len(users) == 0 || len(users) >= korvelv1.MaxGroupMembers {
 		return Position{}, fmt.Errorf("%w: %d users, expected 1 to %d", ErrInvalidArgument, len(users), korvelv1.MaxGroupMembers-1)
 	}
-	change, claimCounts := Change{Add: make([]*KeyPackage, len(users))}, make([]int, len(users))
+	change.Add = make([]*KeyPackage, len(users))
+	claimCounts := make([]int, len(users))
 	claim := func(ctx context.Context, index int) (err error) {
 		claimCounts[index]++
-		change.Add[index], err = d.ClaimKeyPackage(ctx, users[index])
+		change.Add[index], err = d.claimKeyPackage(ctx, users[index], minCredentialEpochs[users[index]])
 		return err
 	}
 	if err := runParallel(ctx, len(users), claim); err != nil {

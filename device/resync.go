@@ -5,12 +5,17 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
+
+// externalKeyVerifierCount is the expected number of members of a large group that verify an epoch's
+// external_pub. Each verification costs a key derivation.
+const externalKeyVerifierCount = 16
 
 // attemptResync submits one external commit that replaces the user's leaf, or adds it after an
 // eviction. It needs only a pruned tree, and does not adopt the result: the device reaches the new
@@ -96,35 +101,15 @@ func (d *Device) ResyncGroup(ctx context.Context, id GroupID) error {
 	}
 }
 
-// RepairGroupInfo publishes a new GroupInfo if the current one has a wrong external_pub, which only
-// a member can detect and which would break the next resync. It reports whether it published.
-func (d *Device) RepairGroupInfo(ctx context.Context, id GroupID) (isRepaired bool, err error) {
-	g := d.getOrAddGroup(id)
-	request := &korvelv1.GetGroupInfoRequest{Pruned: true}
-	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})
-	if err != nil {
-		return false, err
+// verifyExternalKey schedules a commit, which publishes a new GroupInfo, if publishedKey is not the
+// external_pub of the current epoch. No member could follow a resync against a wrong key. An empty
+// publishedKey is not checked.
+func (t *transaction) verifyExternalKey(publishedKey []byte) {
+	if len(publishedKey) == 0 || rand.N(t.memberCount) >= externalKeyVerifierCount {
+		return
 	}
-	published, err := mls.ParseGroupInfo(response.GetGroupInfo().GetGroupInfo())
-	if err != nil {
-		return false, err
+	if expectedKey, err := t.mls.ExternalPublicKey(); err == nil && !bytes.Equal(publishedKey, expectedKey) {
+		t.group.device.config.Logger.Warn("GroupInfo has a wrong external_pub", "group", t.group.id, "epoch", t.epoch)
+		t.repairTime = computeDueTime(drawJitter(proposalDelayPerMember * time.Duration(min(t.memberCount, externalKeyVerifierCount))))
 	}
-	if err := d.SyncGroup(ctx, id); err != nil {
-		return false, err
-	}
-	var correct *mls.GroupInfo
-	err = g.compute(ctx, func(t *transaction) (err error) {
-		correct, err = t.mls.SignGroupInfo(mls.GroupInfoOptions{})
-		return err
-	})
-	if err != nil || correct.Context.Epoch != published.Context.Epoch {
-		return false, err
-	}
-	correctKey, _ := correct.ExternalPublicKey()
-	if publishedKey, _ := published.ExternalPublicKey(); bytes.Equal(publishedKey, correctKey) {
-		return false, nil
-	}
-	publish := &korvelv1.PublishGroupInfoRequest{GroupInfo: correct.Marshal()}
-	_, err = g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_PublishGroupInfo{PublishGroupInfo: publish}})
-	return err == nil, err
 }

@@ -333,6 +333,7 @@ func (t *transaction) adoptCommit(record *korvelv1.Record, processed virtualclie
 		next = next.DropPastEpochs()
 	}
 	t.enterEpoch(next, ownLeaf, processed.Operation)
+	t.verifyExternalKey(record.ExternalPub)
 	isRefresh := t.revocationCount > previousCount
 	if isRefresh {
 		d.refresher.recordProgress()

@@ -133,28 +133,3 @@ func TestResyncRefusesAnOldGroupInfo(t *testing.T) {
 	}
 	h.requireDelivery(group, d, member)
 }
-
-func TestWrongExternalKeyIsRepaired(t *testing.T) {
-	h := newHarness(t)
-	faulty, member := h.enrolUser(), h.enrolUser()
-	group := h.createGroup(faulty, member)
-	secrets, err := faulty.ExportSecrets()
-	h.requireNoError(err)
-	state := secrets.Groups[group].Group
-	memberSecrets := state.ExportSecrets()
-	memberSecrets.ExternalSecret = state.Context().Suite.RandomSecret()
-	state, err = mls.ImportGroup(secrets.Config, state.Context(), state.Tree(), memberSecrets)
-	h.requireNoError(err)
-	info, err := state.SignGroupInfo(mls.GroupInfoOptions{})
-	h.requireNoError(err)
-	body := &korvelv1.Request_PublishGroupInfo{PublishGroupInfo: &korvelv1.PublishGroupInfoRequest{GroupInfo: info.Marshal()}}
-	h.requireSuccess(h.OpenSession(faulty.User(), faulty.PrivateKey()).Call(h.ctx, &korvelv1.Request{GroupId: group[:], Body: body}))
-
-	for _, expected := range []bool{true, false} {
-		if isRepaired, err := member.RepairGroupInfo(h.ctx, group); err != nil || isRepaired != expected {
-			t.Fatalf("RepairGroupInfo returned %t and error %v, expected %t", isRepaired, err, expected)
-		}
-	}
-	h.requireNoError(faulty.ResyncGroup(h.ctx, group))
-	h.requireDelivery(group, faulty, member)
-}

@@ -16,8 +16,9 @@ type Config struct {
 	Identity func(Credential) []byte
 	// ValidateCredential is called for each leaf that enters a tree, possibly from
 	// several goroutines. previous is the leaf that an Update proposal, an update
-	// path or an external commit replaces, or nil. If the function is nil, the
-	// application must validate credentials by other means.
+	// path or an external commit replaces, or nil. If a commit removes and adds one
+	// identity, there is a further call with the removed leaf as previous. If the
+	// function is nil, the application must validate credentials by other means.
 	ValidateCredential func(leaf, previous *LeafNode) error
 	// Cache optionally shares public results between the groups of one process.
 	Cache *Cache

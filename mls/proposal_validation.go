@@ -152,11 +152,36 @@ func (s *commitStage) recordPSK(pskIDs map[string]bool, id *PreSharedKeyID) erro
 // validateProposedLeaves validates the leaves of all Update and Add proposals in parallel.
 func (s *commitStage) validateProposedLeaves() error {
 	updated, added := s.summary.Updated, s.summary.Added
+	if err := s.validateReaddedLeaves(); err != nil {
+		return err
+	}
 	return runParallel(len(updated)+len(added), func(i int) error {
 		if i >= len(updated) {
 			return s.validator.validateKeyPackage(added[i-len(updated)].KeyPackage)
 		}
 		return s.validator.validateLeaf(updated[i].New, updated[i].Old, updated[i].Index, LeafSourceUpdate)
+	})
+}
+
+// validateReaddedLeaves validates each added leaf as the successor of a removed leaf
+// of the same identity, if the commit has one.
+func (s *commitStage) validateReaddedLeaves() error {
+	config, added, removed := s.validator.config, s.summary.Added, s.summary.Removed
+	if config.Identity == nil || config.ValidateCredential == nil || len(added) == 0 || len(removed) == 0 {
+		return nil
+	}
+	removedLeaves := make(map[string]*LeafNode, len(removed))
+	for _, change := range removed {
+		removedLeaves[string(config.Identity(change.Old.Credential))] = change.Old
+	}
+	delete(removedLeaves, "")
+	return runParallel(len(added), func(i int) error {
+		if previous := removedLeaves[string(config.Identity(added[i].New.Credential))]; previous != nil {
+			if err := config.ValidateCredential(added[i].New, previous); err != nil {
+				return fmt.Errorf("%w: %w: %w", ErrInvalidKeyPackage, ErrCredential, err)
+			}
+		}
+		return nil
 	})
 }
 

@@ -153,6 +153,8 @@ func (a *Admitter) admitKeyPackage(user string, data []byte, now time.Time) (ent
 	case leaf.Lifetime.NotAfter > uint64(now.Add(maxKeyPackageLifetime).Unix()):
 		return nil, 0, newInvalidError("key_package has not_after %d, more than %s from now", leaf.Lifetime.NotAfter, maxKeyPackageLifetime)
 	}
-	row := &accountpb.KeyPackageRow{KeyPackage: data, LastResort: keyPackage.IsLastResort(), ExpiryUnixMs: int64(leaf.Lifetime.NotAfter+1) * 1000}
+	row := &accountpb.KeyPackageRow{
+		KeyPackage: data, LastResort: keyPackage.IsLastResort(), ExpiryUnixMs: int64(leaf.Lifetime.NotAfter+1) * 1000, CredentialEpoch: issued.Epoch,
+	}
 	return &accountpb.Upload_Entry{Ref: keyPackage.Ref(), Row: row}, issued.RevocationCount, nil
 }

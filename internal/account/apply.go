@@ -91,7 +91,7 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 	case *accountpb.Command_Upload:
 		return t.editAccount(t.caller.User).uploadKeyPackages(body.Upload)
 	case *accountpb.Command_Claim:
-		return t.editAccount(body.Claim.User).claimKeyPackage(body.Claim.ClaimId)
+		return t.editAccount(body.Claim.User).claimKeyPackage(body.Claim)
 	case *accountpb.Command_PrepareJoin:
 		return t.prepareJoins(body.PrepareJoin.Joins)
 	case *accountpb.Command_Reports:

@@ -162,7 +162,7 @@ func (m *model) resolveAttempt(attempt *servicepb.JoinAttempt) {
 func (m *model) deliverJoinCommit(groupIndex int, commit *grouppb.Command, join *servicepb.PrepareJoin) {
 	_, before := m.getGroupState(groupIndex)
 	m.applyGroupCommand(commit)
-	if _, after := m.getGroupState(groupIndex); after.GetJoinSequence() == before.GetJoinSequence() {
+	if _, after := m.getGroupState(groupIndex); len(after.GetJoins()) == len(before.GetJoins()) {
 		return
 	}
 	for _, status := range m.listStatuses() {

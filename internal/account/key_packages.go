@@ -66,19 +66,26 @@ func (e *editor) replaceLastResort(entry *accountpb.Upload_Entry) {
 	if len(e.LastResortRef) > 0 && e.LastResortExpiryUnixMs <= e.DeletedExpiryUnixMs {
 		e.deleteRow(tableKeyPackage, e.LastResortRef)
 	}
-	e.LastResortRef, e.LastResortExpiryUnixMs = entry.Ref, entry.Row.ExpiryUnixMs
+	e.LastResortRef, e.LastResortExpiryUnixMs, e.LastResortCredentialEpoch = entry.Ref, entry.Row.ExpiryUnixMs, entry.Row.CredentialEpoch
+}
+
+// hasCurrentLastResort requires the newest credential, so that the package can replace any of the
+// user's leaves (I3).
+func hasCurrentLastResort(account *accountpb.Account, unixMs int64) bool {
+	return account.GetLastResortExpiryUnixMs() > unixMs+lastResortRenewalMargin.Milliseconds() &&
+		account.LastResortCredentialEpoch >= account.CredentialEpoch
 }
 
 // claimKeyPackage runs on the claimed user's account. The caller belongs to any account.
-func (e *editor) claimKeyPackage(claimID []byte) error {
+func (e *editor) claimKeyPackage(request *korvelv1.ClaimKeyPackageRequest) error {
 	if err := checkAccountExists(e.Account, e.user); err != nil {
 		return err
 	}
-	digest := computeDigest(claimID, []byte(e.caller.User))[:claimIDBytes]
+	digest := computeDigest(request.ClaimId, []byte(e.caller.User))[:claimIDBytes]
 	var row *accountpb.KeyPackageRow
 	if ref, isRetry := e.store.Get(tableClaim.buildUserKey(e.user, digest)); isRetry {
 		row = e.getKeyPackage(ref)
-	} else if ref, row = e.findPoolHead(); row != nil {
+	} else if ref, row = e.findPoolHead(request.MinCredentialEpoch); row != nil {
 		e.dropPoolHead()
 		row.ClaimDigest = digest
 		e.setRow(tableKeyPackage, ref, row)
@@ -86,7 +93,7 @@ func (e *editor) claimKeyPackage(claimID []byte) error {
 	} else {
 		row = e.getKeyPackage(e.LastResortRef)
 	}
-	if !e.isClaimable(row) {
+	if !e.isClaimable(row) || row.CredentialEpoch < request.MinCredentialEpoch {
 		err := korvelv1.Errorf(korvelv1.Error_NO_KEY_PACKAGE, "user %q has no current KeyPackage", e.user)
 		err.User = e.user
 		return err
@@ -105,10 +112,13 @@ func (e *editor) getPoolEntry(index uint64) (ref []byte, row *accountpb.KeyPacka
 }
 
 // findPoolHead returns the oldest claimable package and drops the expired ones before it. If there
-// is none, it writes nothing.
-func (e *editor) findPoolHead() (ref []byte, row *accountpb.KeyPackageRow) {
+// is none, or it is below minCredentialEpoch, it writes nothing.
+func (e *editor) findPoolHead(minCredentialEpoch uint64) (ref []byte, row *accountpb.KeyPackageRow) {
 	for index := e.PoolStart; index < e.PoolEnd; index++ {
 		if ref, row = e.getPoolEntry(index); e.isClaimable(row) {
+			if row.CredentialEpoch < minCredentialEpoch {
+				break
+			}
 			for e.PoolStart < index {
 				e.dropPoolHead()
 			}

@@ -80,7 +80,7 @@ func BuildHead(account *accountpb.Account, unixMs int64) *korvelv1.AccountUpdate
 		RevocationCount:        account.GetRevocationCount(),
 		Revocations:            account.GetRevocations(),
 		KeyPackageCount:        uint32(account.GetPoolEnd() - account.GetPoolStart()),
-		HasLastResort:          account.GetLastResortExpiryUnixMs() > unixMs+lastResortRenewalMargin.Milliseconds(),
+		HasLastResort:          hasCurrentLastResort(account, unixMs),
 	}
 }
 

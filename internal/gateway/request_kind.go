@@ -76,7 +76,6 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "get_join", destination: destinationGroup, isChunked: true},
 	{name: "get_tree", destination: destinationGroup, isChunked: true},
 	{name: "get_group_info", destination: destinationGroup, isChunked: true},
-	{name: "publish_group_info", destination: destinationGroup},
 	{name: "leave", destination: destinationGroup},
 	{name: "cancel_rejoin", destination: destinationGroup},
 })

@@ -86,7 +86,7 @@ func convertValidationError(field string, err error) error {
 	if refusal, found := errors.AsType[*korvelv1.Error](err); found {
 		return refusal
 	}
-	if errors.Is(err, credential.ErrInvalidSuccessor) {
+	if errors.Is(err, credential.ErrInvalidSuccessor) && !errors.Is(err, mls.ErrInvalidKeyPackage) {
 		return korvelv1.Errorf(korvelv1.Error_STALE_CREDENTIAL, "%s: %v", field, err)
 	}
 	return newInvalidError("%s: %v", field, err)
@@ -181,20 +181,4 @@ func parseGroupInfo(encoded []byte) (*mls.GroupInfo, error) {
 		return nil, convertValidationError("group_info", err)
 	}
 	return info, nil
-}
-
-// AdmitGroupInfo checks that user signed a GroupInfo of the epoch public.
-func AdmitGroupInfo(public *mls.PublicGroup, user string, encoded []byte) error {
-	info, err := parseGroupInfo(encoded)
-	if err != nil {
-		return err
-	}
-	if info.Context.Epoch != public.Epoch() {
-		return korvelv1.Errorf(korvelv1.Error_WRONG_EPOCH, "group_info is for epoch %d, expected %d", info.Context.Epoch, public.Epoch())
-	}
-	if err := public.VerifyGroupInfo(info); err != nil {
-		return convertValidationError("group_info", err)
-	}
-	signer, _ := public.Tree().Leaf(info.Signer) // VerifyGroupInfo has found the leaf.
-	return checkSigner("the signer of group_info", signer, user)
 }

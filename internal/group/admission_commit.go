@@ -172,11 +172,12 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 	if err := checkSigner("the committer", summary.CommitterLeaf, h.User); err != nil {
 		return nil, err
 	}
-	groupInfo, err := admitCommitGroupInfo(public, summary.Committer, h)
+	groupInfo, err := admitGroupInfo(public, summary.Committer, h)
 	if err != nil {
 		return nil, err
 	}
-	admission, err := newAdmission(epoch, public, record, h.AttemptHash, groupInfo)
+	record.ExternalPub, _ = groupInfo.ExternalPublicKey() // VerifyGroupInfo has validated the key.
+	admission, err := newAdmission(epoch, public, record, h.AttemptHash, groupInfo.Marshal())
 	if err != nil {
 		return nil, err
 	}
@@ -184,16 +185,20 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 	return admission, admission.addWelcome(h.request.Welcome)
 }
 
-func admitCommitGroupInfo(public *mls.PublicGroup, committer mls.LeafIndex, h *Handshake) ([]byte, error) {
-	encoded := h.request.GroupInfo
-	if len(encoded) == 0 {
-		info, err := public.ExpandGroupInfo(h.request.CompactGroupInfo, committer)
-		if err != nil {
-			return nil, convertValidationError("compact_group_info", err)
+// admitGroupInfo checks that the sender of h signed a GroupInfo of the epoch public.
+func admitGroupInfo(public *mls.PublicGroup, committer mls.LeafIndex, h *Handshake) (info *mls.GroupInfo, err error) {
+	if len(h.request.GroupInfo) > 0 {
+		if info, err = parseGroupInfo(h.request.GroupInfo); err != nil {
+			return nil, err
 		}
-		encoded = info.Marshal()
+	} else if info, err = public.ExpandGroupInfo(h.request.CompactGroupInfo, committer); err != nil {
+		return nil, convertValidationError("compact_group_info", err)
 	}
-	return encoded, AdmitGroupInfo(public, h.User, encoded)
+	if err := public.VerifyGroupInfo(info); err != nil {
+		return nil, convertValidationError("group_info", err)
+	}
+	signer, _ := public.Tree().Leaf(info.Signer) // VerifyGroupInfo has found the leaf.
+	return info, checkSigner("the signer of group_info", signer, h.User)
 }
 
 // addChanges derives at most one change for each user from the leaves that the commit touches.

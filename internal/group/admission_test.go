@@ -95,7 +95,6 @@ func FuzzAdmission(f *testing.F) {
 		}
 		requireTypedError(g.admitter.AdmitCreation(g.id, user, creation))
 		requireTypedError(group.EncodeMessage(g.id, user, message))
-		requireTypedError(nil, group.AdmitGroupInfo(g.epoch.Public, user, state.GroupInfo))
 		handshake, err := group.ParseUpdate(g.id, user, update.Proposal)
 		if requireTypedError(nil, err); err == nil {
 			requireTypedError(group.AdmitUpdate(g.epoch, handshake))

@@ -5,8 +5,12 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// maxSpans is the number of a user's latest memberships whose records stay readable.
-const maxSpans = 8
+const (
+	// maxSpans is the number of a user's latest memberships whose records stay readable.
+	maxSpans = 8
+	// maxJoins is below maxSpans, so that the membership before each retained join is known.
+	maxJoins = maxSpans - 1
+)
 
 // applyCommit is the compare-and-set on the epoch that orders a group's commits (P4).
 func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
@@ -93,21 +97,11 @@ func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChan
 	}
 	member.State, member.RevocationCount, member.Sequence = change.State, change.RevocationCount, group.head
 	if change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED {
-		member.JoinSequence, member.JoinEpoch = group.head, group.Epoch
-		member.JoinKind, member.KeyPackageRef = change.JoinKind, change.KeyPackageRef
+		kept := member.Joins[max(0, len(member.Joins)+1-maxJoins):]
+		member.Joins = append(kept, &grouppb.Join{Sequence: group.head, Epoch: group.Epoch, Kind: change.JoinKind, KeyPackageRef: change.KeyPackageRef})
 	}
 	t.saveRow(memberTable.buildNameKey(group.id, change.User), member)
 	return member
-}
-
-func (t *transaction) applyReplaceGroupInfo(id ID, command *grouppb.ReplaceGroupInfo) error {
-	group, row := t.loadGroup(id), t.getEpochRow(id, command.Epoch)
-	if group == nil || row == nil || group.Epoch != command.Epoch {
-		return ErrConflict
-	}
-	row.GroupInfo = command.GroupInfo
-	t.saveRow(epochTable.buildNumberKey(id, command.Epoch), row)
-	return nil
 }
 
 // ListJoiningUsers returns the users whose leaves enter the group.

@@ -108,8 +108,6 @@ func (t *transaction) applyCommand(command *grouppb.Command) error {
 		return t.applyCommit(id, body.Commit)
 	case *grouppb.Command_RequestRemoval:
 		return t.applyRequestRemoval(id, body.RequestRemoval)
-	case *grouppb.Command_ReplaceGroupInfo:
-		return t.applyReplaceGroupInfo(id, body.ReplaceGroupInfo)
 	case *grouppb.Command_CancelRejoin:
 		return t.applyCancelRejoin(id, body.CancelRejoin.User)
 	case *grouppb.Command_Refuse:

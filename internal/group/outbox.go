@@ -16,7 +16,7 @@ func buildReport(id ID, user string, member *grouppb.Member) *servicepb.Membersh
 	if member != nil {
 		report.Membership = &korvelv1.Membership{
 			GroupId: id[:], State: member.State, RevocationCount: member.RevocationCount,
-			Sequence: member.Sequence, JoinSequence: member.JoinSequence,
+			Sequence: member.Sequence, JoinSequence: member.Joins[len(member.Joins)-1].Sequence,
 		}
 	}
 	return report

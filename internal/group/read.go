@@ -102,7 +102,9 @@ func (v *View) CheckEpochAccess(id ID, user string, epoch uint64) error {
 	if member == nil {
 		return NewNotMemberError(id, user)
 	}
-	precedesJoin := member.JoinKind == korvelv1.GetJoinResponse_EXTERNAL_COMMIT && epoch == member.JoinEpoch-1
+	precedesJoin := slices.ContainsFunc(member.Joins, func(join *grouppb.Join) bool {
+		return join.Kind == korvelv1.GetJoinResponse_EXTERNAL_COMMIT && epoch == join.Epoch-1
+	})
 	if !precedesJoin && !slices.ContainsFunc(member.Spans, func(span *grouppb.Span) bool {
 		return span.FirstEpoch <= epoch && (span.LastSequence == 0 || epoch <= span.LastEpoch)
 	}) {
@@ -114,43 +116,53 @@ func (v *View) CheckEpochAccess(id ID, user string, epoch uint64) error {
 	return nil
 }
 
-// GetJoin returns the latest join of user, without its tree.
-func (v *View) GetJoin(id ID, user string) (*korvelv1.GetJoinResponse, error) {
+// GetJoin returns the join of user that GetJoinRequest.min_sequence selects, without its tree.
+func (v *View) GetJoin(id ID, user string, minSequence uint64) (*korvelv1.GetJoinResponse, error) {
 	group, member := v.readGroup(id), v.GetMember(id, user)
 	if group == nil || member == nil {
 		return nil, NewNotMemberError(id, user)
 	}
-	if member.JoinSequence < group.FirstSequence {
-		return nil, korvelv1.Errorf(korvelv1.Error_EXPIRED, "the join at record %d is no longer retained", member.JoinSequence)
+	latest := member.Joins[len(member.Joins)-1]
+	if latest.Sequence < group.FirstSequence {
+		return nil, korvelv1.Errorf(korvelv1.Error_EXPIRED, "the join at record %d is no longer retained", latest.Sequence)
 	}
-	response := &korvelv1.GetJoinResponse{Kind: member.JoinKind, Sequence: member.JoinSequence, TreeEpoch: member.JoinEpoch}
-	if count := len(member.Spans); count > 1 {
-		response.PreviousRemovalSequence = member.Spans[count-2].LastSequence
+	join := latest
+	for _, earlier := range slices.Backward(member.Joins) {
+		if minSequence > 0 && earlier.Sequence >= max(minSequence, group.FirstSequence) {
+			join = earlier
+		}
 	}
-	if member.JoinKind == korvelv1.GetJoinResponse_EXTERNAL_COMMIT {
-		encoded, _ := v.reader.Get(recordTable.buildNumberKey(id, member.JoinSequence))
-		response.Message, response.TreeEpoch = v.parseRecord(encoded).body, member.JoinEpoch-1
+	response := &korvelv1.GetJoinResponse{Kind: join.Kind, Sequence: join.Sequence, TreeEpoch: join.Epoch, LatestSequence: latest.Sequence}
+	for _, span := range member.Spans {
+		if span.FirstSequence < join.Sequence {
+			response.PreviousMemberSequence = min(cmp.Or(span.LastSequence, group.head), join.Sequence-1)
+		}
+	}
+	if join.Kind == korvelv1.GetJoinResponse_EXTERNAL_COMMIT {
+		encoded, _ := v.reader.Get(recordTable.buildNumberKey(id, join.Sequence))
+		response.Message, response.TreeEpoch = v.parseRecord(encoded).body, join.Epoch-1
 	}
 	groupInfo := v.getEpochRow(id, response.TreeEpoch).GetGroupInfo()
 	info, err := mls.ParseGroupInfo(groupInfo)
 	if err != nil {
 		return nil, fmt.Errorf("%w: GroupInfo of epoch %d: %w", ErrUnreadable, response.TreeEpoch, err)
 	}
-	if response.TreeHash = info.Context.TreeHash; member.JoinKind == korvelv1.GetJoinResponse_WELCOME {
-		response.Message, err = v.readWelcome(id, member)
+	if response.TreeHash = info.Context.TreeHash; join.Kind == korvelv1.GetJoinResponse_WELCOME {
+		response.Message, err = v.readWelcome(id, join)
+		response.ExternalPub, _ = info.ExternalPublicKey() // Admission has validated the key.
 	} else {
 		response.GroupInfo = groupInfo
 	}
 	return response, err
 }
 
-// readWelcome returns the Welcome that added member, without the other recipients' secrets.
-func (v *View) readWelcome(id ID, member *grouppb.Member) ([]byte, error) {
-	encoded, _ := v.reader.Get(welcomeTable.buildNumberKey(id, member.JoinEpoch))
+// readWelcome returns the Welcome of join, without the other recipients' secrets.
+func (v *View) readWelcome(id ID, join *grouppb.Join) ([]byte, error) {
+	encoded, _ := v.reader.Get(welcomeTable.buildNumberKey(id, join.Epoch))
 	if message, err := mls.ParseMessage(encoded); err == nil && message.Welcome != nil {
-		if welcome, found := message.Welcome.SelectRecipient(member.KeyPackageRef); found {
+		if welcome, found := message.Welcome.SelectRecipient(join.KeyPackageRef); found {
 			return (&mls.Message{Welcome: welcome}).Marshal(), nil
 		}
 	}
-	return nil, fmt.Errorf("%w: Welcome of epoch %d", ErrUnreadable, member.JoinEpoch)
+	return nil, fmt.Errorf("%w: Welcome of epoch %d", ErrUnreadable, join.Epoch)
 }

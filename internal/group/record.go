@@ -19,18 +19,19 @@ type storedRecord struct {
 	epoch        uint64
 	user         []byte
 	generationID []byte
+	externalPub  []byte
 	// proposals is a concatenation of vectors.
 	proposals []byte
 	body      []byte
 }
 
-const recordOverheadBytes = 4 + 1 + 8 + 3*4
+const recordOverheadBytes = 4 + 1 + 8 + 4*4
 
 func appendRecord(dst []byte, record *korvelv1.Record, generationID []byte) []byte {
 	dst = append(dst, 0, 0, 0, 0, byte(record.Kind))
 	dst = binary.BigEndian.AppendUint64(dst, record.Epoch)
 	dst = append(wire.AppendVarint(dst, len(record.User)), record.User...)
-	dst = wire.AppendVector(dst, generationID)
+	dst = wire.AppendVector(wire.AppendVector(dst, generationID), record.ExternalPub)
 	var proposals []byte
 	for _, proposal := range record.Proposals {
 		proposals = wire.AppendVector(proposals, proposal)
@@ -42,7 +43,7 @@ func parseRecord(encoded []byte) (record storedRecord, err error) {
 	input, kind := cryptobyte.String(encoded), uint8(0)
 	if !input.ReadUint32(&record.clock) || !input.ReadUint8(&kind) || !input.ReadUint64(&record.epoch) ||
 		!wire.ReadVector(&input, &record.user) || !wire.ReadVector(&input, &record.generationID) ||
-		!wire.ReadVector(&input, &record.proposals) {
+		!wire.ReadVector(&input, &record.externalPub) || !wire.ReadVector(&input, &record.proposals) {
 		return storedRecord{}, fmt.Errorf("%w: record of %d bytes", ErrUnreadable, len(encoded))
 	}
 	record.kind, record.body = korvelv1.Record_Kind(kind), input
@@ -55,7 +56,7 @@ func (r *storedRecord) computeFingerprint() uint32 {
 }
 
 func (r *storedRecord) fillRecord(record *korvelv1.Record, sequence uint64) *korvelv1.Record {
-	*record = korvelv1.Record{Sequence: sequence, Kind: r.kind, Epoch: r.epoch, User: string(r.user), Body: r.body}
+	*record = korvelv1.Record{Sequence: sequence, Kind: r.kind, Epoch: r.epoch, User: string(r.user), Body: r.body, ExternalPub: r.externalPub}
 	var proposal []byte
 	for input := cryptobyte.String(r.proposals); !input.Empty() && wire.ReadVector(&input, &proposal); {
 		record.Proposals = append(record.Proposals, proposal)

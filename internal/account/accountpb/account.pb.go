@@ -127,9 +127,10 @@ type Account struct {
 	LastResortRef          []byte `protobuf:"bytes,19,opt,name=last_resort_ref,json=lastResortRef,proto3" json:"last_resort_ref,omitempty"`
 	LastResortExpiryUnixMs int64  `protobuf:"varint,20,opt,name=last_resort_expiry_unix_ms,json=lastResortExpiryUnixMs,proto3" json:"last_resort_expiry_unix_ms,omitempty"`
 	// The rows of KeyPackages that expire up to this time may have been deleted.
-	DeletedExpiryUnixMs int64 `protobuf:"varint,21,opt,name=deleted_expiry_unix_ms,json=deletedExpiryUnixMs,proto3" json:"deleted_expiry_unix_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	DeletedExpiryUnixMs       int64  `protobuf:"varint,21,opt,name=deleted_expiry_unix_ms,json=deletedExpiryUnixMs,proto3" json:"deleted_expiry_unix_ms,omitempty"`
+	LastResortCredentialEpoch uint64 `protobuf:"varint,22,opt,name=last_resort_credential_epoch,json=lastResortCredentialEpoch,proto3" json:"last_resort_credential_epoch,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -305,6 +306,13 @@ func (x *Account) GetLastResortExpiryUnixMs() int64 {
 func (x *Account) GetDeletedExpiryUnixMs() int64 {
 	if x != nil {
 		return x.DeletedExpiryUnixMs
+	}
+	return 0
+}
+
+func (x *Account) GetLastResortCredentialEpoch() uint64 {
+	if x != nil {
+		return x.LastResortCredentialEpoch
 	}
 	return 0
 }
@@ -650,9 +658,10 @@ type KeyPackageRow struct {
 	// Set once the package is claimed.
 	ClaimDigest []byte `protobuf:"bytes,4,opt,name=claim_digest,json=claimDigest,proto3" json:"claim_digest,omitempty"`
 	// The open attempts that use the package. They share a group and an epoch.
-	Attempts      []*servicepb.JoinAttempt `protobuf:"bytes,5,rep,name=attempts,proto3" json:"attempts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Attempts        []*servicepb.JoinAttempt `protobuf:"bytes,5,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	CredentialEpoch uint64                   `protobuf:"varint,6,opt,name=credential_epoch,json=credentialEpoch,proto3" json:"credential_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *KeyPackageRow) Reset() {
@@ -718,6 +727,13 @@ func (x *KeyPackageRow) GetAttempts() []*servicepb.JoinAttempt {
 		return x.Attempts
 	}
 	return nil
+}
+
+func (x *KeyPackageRow) GetCredentialEpoch() uint64 {
+	if x != nil {
+		return x.CredentialEpoch
+	}
+	return 0
 }
 
 // Expiry names rows of user to delete at the time in its key. One of the other fields is set.
@@ -1699,7 +1715,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\flease_cursor\x18\x02 \x01(\x04R\vleaseCursor\x12)\n" +
 	"\x10confirmed_cursor\x18\x03 \x01(\x04R\x0fconfirmedCursor\x12\x1f\n" +
 	"\vaudit_count\x18\x04 \x01(\x04R\n" +
-	"auditCount\"\xfe\x06\n" +
+	"auditCount\"\xbf\a\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
 	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12%\n" +
@@ -1724,7 +1740,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\bpool_end\x18\x12 \x01(\x04R\apoolEnd\x12&\n" +
 	"\x0flast_resort_ref\x18\x13 \x01(\fR\rlastResortRef\x12:\n" +
 	"\x1alast_resort_expiry_unix_ms\x18\x14 \x01(\x03R\x16lastResortExpiryUnixMs\x123\n" +
-	"\x16deleted_expiry_unix_ms\x18\x15 \x01(\x03R\x13deletedExpiryUnixMs\"G\n" +
+	"\x16deleted_expiry_unix_ms\x18\x15 \x01(\x03R\x13deletedExpiryUnixMs\x12?\n" +
+	"\x1clast_resort_credential_epoch\x18\x16 \x01(\x04R\x19lastResortCredentialEpoch\"G\n" +
 	"\x06Bucket\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\"v\n" +
@@ -1748,7 +1765,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"j\n" +
 	"\x06Intent\x12/\n" +
 	"\x04join\x18\x01 \x01(\v2\x1b.korvel.service.PrepareJoinR\x04join\x12/\n" +
-	"\x13membership_sequence\x18\x02 \x01(\x04R\x12membershipSequence\"\xd3\x01\n" +
+	"\x13membership_sequence\x18\x02 \x01(\x04R\x12membershipSequence\"\xfe\x01\n" +
 	"\rKeyPackageRow\x12\x1f\n" +
 	"\vkey_package\x18\x01 \x01(\fR\n" +
 	"keyPackage\x12\x1f\n" +
@@ -1756,7 +1773,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"lastResort\x12$\n" +
 	"\x0eexpiry_unix_ms\x18\x03 \x01(\x03R\fexpiryUnixMs\x12!\n" +
 	"\fclaim_digest\x18\x04 \x01(\fR\vclaimDigest\x127\n" +
-	"\battempts\x18\x05 \x03(\v2\x1b.korvel.service.JoinAttemptR\battempts\"\xc7\x01\n" +
+	"\battempts\x18\x05 \x03(\v2\x1b.korvel.service.JoinAttemptR\battempts\x12)\n" +
+	"\x10credential_epoch\x18\x06 \x01(\x04R\x0fcredentialEpoch\"\xc7\x01\n" +
 	"\x06Expiry\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12(\n" +
 	"\x10key_package_refs\x18\x02 \x03(\fR\x0ekeyPackageRefs\x12\x1f\n" +

@@ -60,6 +60,7 @@ func (m *Account) CloneVT() *Account {
 	r.PoolEnd = m.PoolEnd
 	r.LastResortExpiryUnixMs = m.LastResortExpiryUnixMs
 	r.DeletedExpiryUnixMs = m.DeletedExpiryUnixMs
+	r.LastResortCredentialEpoch = m.LastResortCredentialEpoch
 	if rhs := m.ActiveKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -281,6 +282,7 @@ func (m *KeyPackageRow) CloneVT() *KeyPackageRow {
 	r := new(KeyPackageRow)
 	r.LastResort = m.LastResort
 	r.ExpiryUnixMs = m.ExpiryUnixMs
+	r.CredentialEpoch = m.CredentialEpoch
 	if rhs := m.KeyPackage; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -867,6 +869,13 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastResortCredentialEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastResortCredentialEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.DeletedExpiryUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedExpiryUnixMs))
 		i--
@@ -1410,6 +1419,11 @@ func (m *KeyPackageRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CredentialEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CredentialEpoch))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Attempts) > 0 {
 		for iNdEx := len(m.Attempts) - 1; iNdEx >= 0; iNdEx-- {
@@ -2608,6 +2622,9 @@ func (m *Account) SizeVT() (n int) {
 	if m.DeletedExpiryUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletedExpiryUnixMs))
 	}
+	if m.LastResortCredentialEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastResortCredentialEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2777,6 +2794,9 @@ func (m *KeyPackageRow) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CredentialEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CredentialEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3918,6 +3938,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastResortCredentialEpoch", wireType)
+			}
+			m.LastResortCredentialEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastResortCredentialEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4850,6 +4889,25 @@ func (m *KeyPackageRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CredentialEpoch", wireType)
+			}
+			m.CredentialEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CredentialEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -301,12 +301,9 @@ type Member struct {
 	State           v1.Membership_State    `protobuf:"varint,1,opt,name=state,proto3,enum=korvel.v1.Membership_State" json:"state,omitempty"`
 	RevocationCount uint64                 `protobuf:"varint,2,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	Sequence        uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	JoinSequence    uint64                 `protobuf:"varint,4,opt,name=join_sequence,json=joinSequence,proto3" json:"join_sequence,omitempty"`
-	// The epoch that the latest join started.
-	JoinEpoch     uint64                  `protobuf:"varint,5,opt,name=join_epoch,json=joinEpoch,proto3" json:"join_epoch,omitempty"`
-	JoinKind      v1.GetJoinResponse_Kind `protobuf:"varint,6,opt,name=join_kind,json=joinKind,proto3,enum=korvel.v1.GetJoinResponse_Kind" json:"join_kind,omitempty"`
-	KeyPackageRef []byte                  `protobuf:"bytes,7,opt,name=key_package_ref,json=keyPackageRef,proto3" json:"key_package_ref,omitempty"`
-	Spans         []*Span                 `protobuf:"bytes,8,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The latest joins and memberships, oldest first.
+	Joins         []*Join `protobuf:"bytes,4,rep,name=joins,proto3" json:"joins,omitempty"`
+	Spans         []*Span `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,30 +359,9 @@ func (x *Member) GetSequence() uint64 {
 	return 0
 }
 
-func (x *Member) GetJoinSequence() uint64 {
+func (x *Member) GetJoins() []*Join {
 	if x != nil {
-		return x.JoinSequence
-	}
-	return 0
-}
-
-func (x *Member) GetJoinEpoch() uint64 {
-	if x != nil {
-		return x.JoinEpoch
-	}
-	return 0
-}
-
-func (x *Member) GetJoinKind() v1.GetJoinResponse_Kind {
-	if x != nil {
-		return x.JoinKind
-	}
-	return v1.GetJoinResponse_Kind(0)
-}
-
-func (x *Member) GetKeyPackageRef() []byte {
-	if x != nil {
-		return x.KeyPackageRef
+		return x.Joins
 	}
 	return nil
 }
@@ -393,6 +369,76 @@ func (x *Member) GetKeyPackageRef() []byte {
 func (x *Member) GetSpans() []*Span {
 	if x != nil {
 		return x.Spans
+	}
+	return nil
+}
+
+// Join is a Welcome, creation or external commit of a member.
+type Join struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The epoch that the join started.
+	Epoch         uint64                  `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Kind          v1.GetJoinResponse_Kind `protobuf:"varint,3,opt,name=kind,proto3,enum=korvel.v1.GetJoinResponse_Kind" json:"kind,omitempty"`
+	KeyPackageRef []byte                  `protobuf:"bytes,4,opt,name=key_package_ref,json=keyPackageRef,proto3" json:"key_package_ref,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Join) Reset() {
+	*x = Join{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Join) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Join) ProtoMessage() {}
+
+func (x *Join) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Join.ProtoReflect.Descriptor instead.
+func (*Join) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Join) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Join) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Join) GetKind() v1.GetJoinResponse_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return v1.GetJoinResponse_Kind(0)
+}
+
+func (x *Join) GetKeyPackageRef() []byte {
+	if x != nil {
+		return x.KeyPackageRef
 	}
 	return nil
 }
@@ -414,7 +460,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[4]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +472,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[4]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +485,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{4}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Removal) GetUser() string {
@@ -489,7 +535,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +547,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +560,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{5}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Counters) GetClock() uint32 {
@@ -546,7 +592,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +604,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +617,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{6}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -627,7 +673,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +685,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +698,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{7}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Commit) GetRecord() *v1.Record {
@@ -717,7 +763,7 @@ type RequestRemoval struct {
 
 func (x *RequestRemoval) Reset() {
 	*x = RequestRemoval{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +775,7 @@ func (x *RequestRemoval) String() string {
 func (*RequestRemoval) ProtoMessage() {}
 
 func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +788,7 @@ func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRemoval.ProtoReflect.Descriptor instead.
 func (*RequestRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{8}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RequestRemoval) GetEpoch() uint64 {
@@ -764,58 +810,6 @@ func (x *RequestRemoval) GetIsImmediate() bool {
 		return x.IsImmediate
 	}
 	return false
-}
-
-type ReplaceGroupInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	GroupInfo     []byte                 `protobuf:"bytes,2,opt,name=group_info,json=groupInfo,proto3" json:"group_info,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReplaceGroupInfo) Reset() {
-	*x = ReplaceGroupInfo{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReplaceGroupInfo) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReplaceGroupInfo) ProtoMessage() {}
-
-func (x *ReplaceGroupInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReplaceGroupInfo.ProtoReflect.Descriptor instead.
-func (*ReplaceGroupInfo) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *ReplaceGroupInfo) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *ReplaceGroupInfo) GetGroupInfo() []byte {
-	if x != nil {
-		return x.GroupInfo
-	}
-	return nil
 }
 
 // Resolve bars each attempt that is not applied yet.
@@ -1037,7 +1031,6 @@ type Command struct {
 	//
 	//	*Command_Commit
 	//	*Command_RequestRemoval
-	//	*Command_ReplaceGroupInfo
 	//	*Command_CancelRejoin
 	//	*Command_Resolve
 	//	*Command_Refuse
@@ -1110,15 +1103,6 @@ func (x *Command) GetRequestRemoval() *RequestRemoval {
 	return nil
 }
 
-func (x *Command) GetReplaceGroupInfo() *ReplaceGroupInfo {
-	if x != nil {
-		if x, ok := x.Body.(*Command_ReplaceGroupInfo); ok {
-			return x.ReplaceGroupInfo
-		}
-	}
-	return nil
-}
-
 func (x *Command) GetCancelRejoin() *v1.CancelRejoinRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Command_CancelRejoin); ok {
@@ -1176,10 +1160,6 @@ type Command_RequestRemoval struct {
 	RequestRemoval *RequestRemoval `protobuf:"bytes,3,opt,name=request_removal,json=requestRemoval,proto3,oneof"`
 }
 
-type Command_ReplaceGroupInfo struct {
-	ReplaceGroupInfo *ReplaceGroupInfo `protobuf:"bytes,4,opt,name=replace_group_info,json=replaceGroupInfo,proto3,oneof"`
-}
-
 type Command_CancelRejoin struct {
 	CancelRejoin *v1.CancelRejoinRequest `protobuf:"bytes,5,opt,name=cancel_rejoin,json=cancelRejoin,proto3,oneof"`
 }
@@ -1203,8 +1183,6 @@ type Command_Expire struct {
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_RequestRemoval) isCommand_Body() {}
-
-func (*Command_ReplaceGroupInfo) isCommand_Body() {}
 
 func (*Command_CancelRejoin) isCommand_Body() {}
 
@@ -1246,17 +1224,18 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"firstEpoch\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x1d\n" +
 	"\n" +
-	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\"\xd6\x02\n" +
+	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\"\xd6\x01\n" +
 	"\x06Member\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
-	"\rjoin_sequence\x18\x04 \x01(\x04R\fjoinSequence\x12\x1d\n" +
-	"\n" +
-	"join_epoch\x18\x05 \x01(\x04R\tjoinEpoch\x12<\n" +
-	"\tjoin_kind\x18\x06 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\bjoinKind\x12&\n" +
-	"\x0fkey_package_ref\x18\a \x01(\fR\rkeyPackageRef\x12(\n" +
-	"\x05spans\x18\b \x03(\v2\x12.korvel.group.SpanR\x05spans\"\xb5\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12(\n" +
+	"\x05joins\x18\x04 \x03(\v2\x12.korvel.group.JoinR\x05joins\x12(\n" +
+	"\x05spans\x18\x05 \x03(\v2\x12.korvel.group.SpanR\x05spans\"\x95\x01\n" +
+	"\x04Join\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x123\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\x04kind\x12&\n" +
+	"\x0fkey_package_ref\x18\x04 \x01(\fR\rkeyPackageRef\"\xb5\x01\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12'\n" +
 	"\x0fleaving_devices\x18\x02 \x03(\fR\x0eleavingDevices\x12*\n" +
@@ -1283,11 +1262,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0eRequestRemoval\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\aremoval\x18\x02 \x01(\v2\x15.korvel.group.RemovalR\aremoval\x12!\n" +
-	"\fis_immediate\x18\x03 \x01(\bR\visImmediate\"G\n" +
-	"\x10ReplaceGroupInfo\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
-	"\n" +
-	"group_info\x18\x02 \x01(\fR\tgroupInfo\"B\n" +
+	"\fis_immediate\x18\x03 \x01(\bR\visImmediate\"B\n" +
 	"\aResolve\x127\n" +
 	"\battempts\x18\x01 \x03(\v2\x1b.korvel.service.JoinAttemptR\battempts\"f\n" +
 	"\x06Refuse\x12\x14\n" +
@@ -1300,12 +1275,11 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"outbox_ids\x18\x02 \x03(\x04R\toutboxIds\"K\n" +
 	"\x06Expire\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12+\n" +
-	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\xa4\x04\n" +
+	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\xd4\x03\n" +
 	"\aCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12.\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.korvel.group.CommitH\x00R\x06commit\x12G\n" +
-	"\x0frequest_removal\x18\x03 \x01(\v2\x1c.korvel.group.RequestRemovalH\x00R\x0erequestRemoval\x12N\n" +
-	"\x12replace_group_info\x18\x04 \x01(\v2\x1e.korvel.group.ReplaceGroupInfoH\x00R\x10replaceGroupInfo\x12E\n" +
+	"\x0frequest_removal\x18\x03 \x01(\v2\x1c.korvel.group.RequestRemovalH\x00R\x0erequestRemoval\x12E\n" +
 	"\rcancel_rejoin\x18\x05 \x01(\v2\x1e.korvel.v1.CancelRejoinRequestH\x00R\fcancelRejoin\x121\n" +
 	"\aresolve\x18\x06 \x01(\v2\x15.korvel.group.ResolveH\x00R\aresolve\x12.\n" +
 	"\x06refuse\x18\a \x01(\v2\x14.korvel.group.RefuseH\x00R\x06refuse\x12S\n" +
@@ -1331,12 +1305,12 @@ var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*Epoch)(nil),                  // 1: korvel.group.Epoch
 	(*Span)(nil),                   // 2: korvel.group.Span
 	(*Member)(nil),                 // 3: korvel.group.Member
-	(*Removal)(nil),                // 4: korvel.group.Removal
-	(*Counters)(nil),               // 5: korvel.group.Counters
-	(*MemberChange)(nil),           // 6: korvel.group.MemberChange
-	(*Commit)(nil),                 // 7: korvel.group.Commit
-	(*RequestRemoval)(nil),         // 8: korvel.group.RequestRemoval
-	(*ReplaceGroupInfo)(nil),       // 9: korvel.group.ReplaceGroupInfo
+	(*Join)(nil),                   // 4: korvel.group.Join
+	(*Removal)(nil),                // 5: korvel.group.Removal
+	(*Counters)(nil),               // 6: korvel.group.Counters
+	(*MemberChange)(nil),           // 7: korvel.group.MemberChange
+	(*Commit)(nil),                 // 8: korvel.group.Commit
+	(*RequestRemoval)(nil),         // 9: korvel.group.RequestRemoval
 	(*Resolve)(nil),                // 10: korvel.group.Resolve
 	(*Refuse)(nil),                 // 11: korvel.group.Refuse
 	(*AcknowledgeReports)(nil),     // 12: korvel.group.AcknowledgeReports
@@ -1350,19 +1324,19 @@ var file_internal_group_grouppb_group_proto_goTypes = []any{
 }
 var file_internal_group_grouppb_group_proto_depIdxs = []int32{
 	15, // 0: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
-	16, // 1: korvel.group.Member.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	4,  // 1: korvel.group.Member.joins:type_name -> korvel.group.Join
 	2,  // 2: korvel.group.Member.spans:type_name -> korvel.group.Span
-	15, // 3: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
-	16, // 4: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	17, // 5: korvel.group.Commit.record:type_name -> korvel.v1.Record
-	1,  // 6: korvel.group.Commit.next:type_name -> korvel.group.Epoch
-	6,  // 7: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
-	4,  // 8: korvel.group.Commit.removals:type_name -> korvel.group.Removal
-	4,  // 9: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
-	18, // 10: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	7,  // 11: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	8,  // 12: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	9,  // 13: korvel.group.Command.replace_group_info:type_name -> korvel.group.ReplaceGroupInfo
+	16, // 3: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	15, // 4: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
+	16, // 5: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	17, // 6: korvel.group.Commit.record:type_name -> korvel.v1.Record
+	1,  // 7: korvel.group.Commit.next:type_name -> korvel.group.Epoch
+	7,  // 8: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
+	5,  // 9: korvel.group.Commit.removals:type_name -> korvel.group.Removal
+	5,  // 10: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
+	18, // 11: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	8,  // 12: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	9,  // 13: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
 	19, // 14: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
 	10, // 15: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
 	11, // 16: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
@@ -1383,7 +1357,6 @@ func file_internal_group_grouppb_group_proto_init() {
 	file_internal_group_grouppb_group_proto_msgTypes[14].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_RequestRemoval)(nil),
-		(*Command_ReplaceGroupInfo)(nil),
 		(*Command_CancelRejoin)(nil),
 		(*Command_Resolve)(nil),
 		(*Command_Refuse)(nil),

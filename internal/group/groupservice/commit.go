@@ -290,21 +290,6 @@ func (c *call) createGroup(request *korvelv1.CreateGroupRequest) (*korvelv1.Comm
 	return nil, korvelv1.Errorf(korvelv1.Error_STALE_CREDENTIAL, "the account has cancelled this attempt to create group %x", c.id)
 }
 
-func (c *call) publishGroupInfo(request *korvelv1.PublishGroupInfoRequest) error {
-	_, unlock := c.coordinators.lockGroup(c.id)
-	defer unlock()
-	_, epoch, err := c.loadMembership(c.caller.User)
-	if err == nil {
-		err = group.AdmitGroupInfo(epoch.Public, c.caller.User, request.GroupInfo)
-	}
-	if err != nil {
-		return err
-	}
-	replace := &grouppb.ReplaceGroupInfo{Epoch: epoch.Public.Epoch(), GroupInfo: request.GroupInfo}
-	_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: &grouppb.Command_ReplaceGroupInfo{ReplaceGroupInfo: replace}})
-	return err
-}
-
 // loadMembership returns the row of a user who has a leaf or may rejoin, and the current epoch.
 func (c *call) loadMembership(user string) (member *grouppb.Member, epoch *group.Epoch, err error) {
 	var number uint64

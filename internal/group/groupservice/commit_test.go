@@ -241,19 +241,6 @@ func TestPaddedRecordIsNotReplayed(t *testing.T) {
 	})
 }
 
-func TestPublishGroupInfo(t *testing.T) {
-	runWithGroup(t, 2, func(f *fixture) {
-		request := &korvelv1.PublishGroupInfoRequest{GroupInfo: f.members[1].SignGroupInfo()}
-		f.requireError(f.members[0], request, korvelv1.Error_PERMISSION_DENIED)
-		f.requireSuccess(f.members[1], request)
-		if !bytes.Equal(f.getGroupInfo(f.members[0]).GroupInfo, request.GroupInfo) {
-			f.Fatal("the GroupInfo was not replaced")
-		}
-		f.commitProposals(f.members[0])
-		f.requireError(f.members[1], request, korvelv1.Error_WRONG_EPOCH)
-	})
-}
-
 func TestRetentionBoundsStorage(t *testing.T) {
 	runWithGroup(t, 2, func(f *fixture) {
 		active, absent := f.members[0], f.members[1]

@@ -69,7 +69,7 @@ func (c *call) fetchRecords(request *korvelv1.FetchRequest) (*korvelv1.FetchResp
 func (c *call) getJoin(request *korvelv1.GetJoinRequest) (*korvelv1.GetJoinResponse, error) {
 	var response *korvelv1.GetJoinResponse
 	err := c.readSnapshot(func(view *group.View) (err error) {
-		response, err = view.GetJoin(c.id, c.caller.User)
+		response, err = view.GetJoin(c.id, c.caller.User, request.MinSequence)
 		return err
 	})
 	if err == nil && !request.OmitTree {

@@ -163,8 +163,6 @@ func (c *call) dispatchRequest(request *korvelv1.Request) (*korvelv1.Response, e
 		return wrapCommitResponse(c.createGroup(body.CreateGroup))
 	case *korvelv1.Request_ProposeUpdate:
 		return wrapCommitResponse(c.submitUpdate(body.ProposeUpdate))
-	case *korvelv1.Request_PublishGroupInfo:
-		return &korvelv1.Response{}, c.publishGroupInfo(body.PublishGroupInfo)
 	case *korvelv1.Request_Leave:
 		return &korvelv1.Response{}, c.leaveGroup()
 	case *korvelv1.Request_CancelRejoin:

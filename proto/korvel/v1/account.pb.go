@@ -794,7 +794,7 @@ type AccountUpdate struct {
 	HasMore bool `protobuf:"varint,12,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// The unclaimed single-use KeyPackages.
 	KeyPackageCount uint32 `protobuf:"varint,13,opt,name=key_package_count,json=keyPackageCount,proto3" json:"key_package_count,omitempty"`
-	// False also when the last-resort KeyPackage expires within 30 days.
+	// False also when the last-resort KeyPackage expires within 30 days or lacks the newest credential.
 	HasLastResort bool `protobuf:"varint,14,opt,name=has_last_resort,json=hasLastResort,proto3" json:"has_last_resort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1831,11 +1831,13 @@ func (x *UploadKeyPackagesRequest) GetKeyPackages() [][]byte {
 
 // ClaimKeyPackageRequest takes one KeyPackage of user. A retry repeats claim_id, 16 random bytes.
 type ClaimKeyPackageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	ClaimId       []byte                 `protobuf:"bytes,2,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	User    string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	ClaimId []byte                 `protobuf:"bytes,2,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	// Excludes the packages of lower credential epochs, which cannot replace a leaf of this one (I3).
+	MinCredentialEpoch uint64 `protobuf:"varint,3,opt,name=min_credential_epoch,json=minCredentialEpoch,proto3" json:"min_credential_epoch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClaimKeyPackageRequest) Reset() {
@@ -1880,6 +1882,13 @@ func (x *ClaimKeyPackageRequest) GetClaimId() []byte {
 		return x.ClaimId
 	}
 	return nil
+}
+
+func (x *ClaimKeyPackageRequest) GetMinCredentialEpoch() uint64 {
+	if x != nil {
+		return x.MinCredentialEpoch
+	}
+	return 0
 }
 
 type ClaimKeyPackageResponse struct {
@@ -2184,10 +2193,11 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x05count\x18\x04 \x01(\rR\x05count\"U\n" +
 	"\x18UploadKeyPackagesRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12!\n" +
-	"\fkey_packages\x18\x02 \x03(\fR\vkeyPackages\"G\n" +
+	"\fkey_packages\x18\x02 \x03(\fR\vkeyPackages\"y\n" +
 	"\x16ClaimKeyPackageRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
-	"\bclaim_id\x18\x02 \x01(\fR\aclaimId\"[\n" +
+	"\bclaim_id\x18\x02 \x01(\fR\aclaimId\x120\n" +
+	"\x14min_credential_epoch\x18\x03 \x01(\x04R\x12minCredentialEpoch\"[\n" +
 	"\x17ClaimKeyPackageResponse\x12\x1f\n" +
 	"\vkey_package\x18\x01 \x01(\fR\n" +
 	"keyPackage\x12\x1f\n" +

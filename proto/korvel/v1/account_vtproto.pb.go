@@ -626,6 +626,7 @@ func (m *ClaimKeyPackageRequest) CloneVT() *ClaimKeyPackageRequest {
 	}
 	r := new(ClaimKeyPackageRequest)
 	r.User = m.User
+	r.MinCredentialEpoch = m.MinCredentialEpoch
 	if rhs := m.ClaimId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2093,6 +2094,11 @@ func (m *ClaimKeyPackageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinCredentialEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinCredentialEpoch))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.ClaimId) > 0 {
 		i -= len(m.ClaimId)
 		copy(dAtA[i:], m.ClaimId)
@@ -2794,6 +2800,9 @@ func (m *ClaimKeyPackageRequest) SizeVT() (n int) {
 	l = len(m.ClaimId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MinCredentialEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinCredentialEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6432,6 +6441,25 @@ func (m *ClaimKeyPackageRequest) UnmarshalVT(dAtA []byte) error {
 				m.ClaimId = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinCredentialEpoch", wireType)
+			}
+			m.MinCredentialEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinCredentialEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -487,7 +487,6 @@ type Request struct {
 	//	*Request_GetJoin
 	//	*Request_GetTree
 	//	*Request_GetGroupInfo
-	//	*Request_PublishGroupInfo
 	//	*Request_Leave
 	//	*Request_CancelRejoin
 	Body          isRequest_Body `protobuf_oneof:"body"`
@@ -787,15 +786,6 @@ func (x *Request) GetGetGroupInfo() *GetGroupInfoRequest {
 	return nil
 }
 
-func (x *Request) GetPublishGroupInfo() *PublishGroupInfoRequest {
-	if x != nil {
-		if x, ok := x.Body.(*Request_PublishGroupInfo); ok {
-			return x.PublishGroupInfo
-		}
-	}
-	return nil
-}
-
 func (x *Request) GetLeave() *LeaveRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Leave); ok {
@@ -922,16 +912,12 @@ type Request_GetGroupInfo struct {
 	GetGroupInfo *GetGroupInfoRequest `protobuf:"bytes,35,opt,name=get_group_info,json=getGroupInfo,proto3,oneof"`
 }
 
-type Request_PublishGroupInfo struct {
-	PublishGroupInfo *PublishGroupInfoRequest `protobuf:"bytes,36,opt,name=publish_group_info,json=publishGroupInfo,proto3,oneof"`
-}
-
 type Request_Leave struct {
-	Leave *LeaveRequest `protobuf:"bytes,37,opt,name=leave,proto3,oneof"`
+	Leave *LeaveRequest `protobuf:"bytes,36,opt,name=leave,proto3,oneof"`
 }
 
 type Request_CancelRejoin struct {
-	CancelRejoin *CancelRejoinRequest `protobuf:"bytes,38,opt,name=cancel_rejoin,json=cancelRejoin,proto3,oneof"`
+	CancelRejoin *CancelRejoinRequest `protobuf:"bytes,37,opt,name=cancel_rejoin,json=cancelRejoin,proto3,oneof"`
 }
 
 func (*Request_Send) isRequest_Body() {}
@@ -985,8 +971,6 @@ func (*Request_GetJoin) isRequest_Body() {}
 func (*Request_GetTree) isRequest_Body() {}
 
 func (*Request_GetGroupInfo) isRequest_Body() {}
-
-func (*Request_PublishGroupInfo) isRequest_Body() {}
 
 func (*Request_Leave) isRequest_Body() {}
 
@@ -1334,7 +1318,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\"\x15\n" +
 	"\x13CloseSessionRequest\"\r\n" +
-	"\vPingRequest\"\xd6\x0f\n" +
+	"\vPingRequest\"\x82\x0f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1366,10 +1350,9 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x05fetch\x18  \x01(\v2\x17.korvel.v1.FetchRequestH\x00R\x05fetch\x126\n" +
 	"\bget_join\x18! \x01(\v2\x19.korvel.v1.GetJoinRequestH\x00R\agetJoin\x126\n" +
 	"\bget_tree\x18\" \x01(\v2\x19.korvel.v1.GetTreeRequestH\x00R\agetTree\x12F\n" +
-	"\x0eget_group_info\x18# \x01(\v2\x1e.korvel.v1.GetGroupInfoRequestH\x00R\fgetGroupInfo\x12R\n" +
-	"\x12publish_group_info\x18$ \x01(\v2\".korvel.v1.PublishGroupInfoRequestH\x00R\x10publishGroupInfo\x12/\n" +
-	"\x05leave\x18% \x01(\v2\x17.korvel.v1.LeaveRequestH\x00R\x05leave\x12E\n" +
-	"\rcancel_rejoin\x18& \x01(\v2\x1e.korvel.v1.CancelRejoinRequestH\x00R\fcancelRejoinB\x06\n" +
+	"\x0eget_group_info\x18# \x01(\v2\x1e.korvel.v1.GetGroupInfoRequestH\x00R\fgetGroupInfo\x12/\n" +
+	"\x05leave\x18$ \x01(\v2\x17.korvel.v1.LeaveRequestH\x00R\x05leave\x12E\n" +
+	"\rcancel_rejoin\x18% \x01(\v2\x1e.korvel.v1.CancelRejoinRequestH\x00R\fcancelRejoinB\x06\n" +
 	"\x04body\"\xd3\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
@@ -1449,21 +1432,20 @@ var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*GetJoinRequest)(nil),            // 34: korvel.v1.GetJoinRequest
 	(*GetTreeRequest)(nil),            // 35: korvel.v1.GetTreeRequest
 	(*GetGroupInfoRequest)(nil),       // 36: korvel.v1.GetGroupInfoRequest
-	(*PublishGroupInfoRequest)(nil),   // 37: korvel.v1.PublishGroupInfoRequest
-	(*LeaveRequest)(nil),              // 38: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),       // 39: korvel.v1.CancelRejoinRequest
-	(*GenerationRange)(nil),           // 40: korvel.v1.GenerationRange
-	(*SendResponse)(nil),              // 41: korvel.v1.SendResponse
-	(*CommitResponse)(nil),            // 42: korvel.v1.CommitResponse
-	(*GetLinkResponse)(nil),           // 43: korvel.v1.GetLinkResponse
-	(*RevocationStatus)(nil),          // 44: korvel.v1.RevocationStatus
-	(*ListDevicesResponse)(nil),       // 45: korvel.v1.ListDevicesResponse
-	(*ClaimKeyPackageResponse)(nil),   // 46: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesResponse)(nil),  // 47: korvel.v1.CountKeyPackagesResponse
-	(*FetchResponse)(nil),             // 48: korvel.v1.FetchResponse
-	(*GetJoinResponse)(nil),           // 49: korvel.v1.GetJoinResponse
-	(*GetTreeResponse)(nil),           // 50: korvel.v1.GetTreeResponse
-	(*GetGroupInfoResponse)(nil),      // 51: korvel.v1.GetGroupInfoResponse
+	(*LeaveRequest)(nil),              // 37: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),       // 38: korvel.v1.CancelRejoinRequest
+	(*GenerationRange)(nil),           // 39: korvel.v1.GenerationRange
+	(*SendResponse)(nil),              // 40: korvel.v1.SendResponse
+	(*CommitResponse)(nil),            // 41: korvel.v1.CommitResponse
+	(*GetLinkResponse)(nil),           // 42: korvel.v1.GetLinkResponse
+	(*RevocationStatus)(nil),          // 43: korvel.v1.RevocationStatus
+	(*ListDevicesResponse)(nil),       // 44: korvel.v1.ListDevicesResponse
+	(*ClaimKeyPackageResponse)(nil),   // 45: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesResponse)(nil),  // 46: korvel.v1.CountKeyPackagesResponse
+	(*FetchResponse)(nil),             // 47: korvel.v1.FetchResponse
+	(*GetJoinResponse)(nil),           // 48: korvel.v1.GetJoinResponse
+	(*GetTreeResponse)(nil),           // 49: korvel.v1.GetTreeResponse
+	(*GetGroupInfoResponse)(nil),      // 50: korvel.v1.GetGroupInfoResponse
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	8,  // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
@@ -1500,32 +1482,31 @@ var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	34, // 31: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
 	35, // 32: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
 	36, // 33: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
-	37, // 34: korvel.v1.Request.publish_group_info:type_name -> korvel.v1.PublishGroupInfoRequest
-	38, // 35: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
-	39, // 36: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	40, // 37: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	12, // 38: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	41, // 39: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	42, // 40: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	5,  // 41: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	11, // 42: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	43, // 43: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	44, // 44: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	45, // 45: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	40, // 46: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	46, // 47: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	47, // 48: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	48, // 49: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	49, // 50: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	50, // 51: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	51, // 52: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	0,  // 53: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
-	1,  // 54: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
-	54, // [54:55] is the sub-list for method output_type
-	53, // [53:54] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	37, // 34: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
+	38, // 35: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	39, // 36: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	12, // 37: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	40, // 38: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	41, // 39: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	5,  // 40: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	11, // 41: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	42, // 42: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	43, // 43: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	44, // 44: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	39, // 45: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	45, // 46: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	46, // 47: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	47, // 48: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	48, // 49: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	49, // 50: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	50, // 51: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	0,  // 52: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
+	1,  // 53: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
+	53, // [53:54] is the sub-list for method output_type
+	52, // [52:53] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -1563,7 +1544,6 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_GetJoin)(nil),
 		(*Request_GetTree)(nil),
 		(*Request_GetGroupInfo)(nil),
-		(*Request_PublishGroupInfo)(nil),
 		(*Request_Leave)(nil),
 		(*Request_CancelRejoin)(nil),
 	}

@@ -478,15 +478,6 @@ func (m *Request_GetGroupInfo) CloneVT() isRequest_Body {
 	return r
 }
 
-func (m *Request_PublishGroupInfo) CloneVT() isRequest_Body {
-	if m == nil {
-		return (*Request_PublishGroupInfo)(nil)
-	}
-	r := new(Request_PublishGroupInfo)
-	r.PublishGroupInfo = m.PublishGroupInfo.CloneVT()
-	return r
-}
-
 func (m *Request_Leave) CloneVT() isRequest_Body {
 	if m == nil {
 		return (*Request_Leave)(nil)
@@ -1656,27 +1647,6 @@ func (m *Request_GetGroupInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Request_PublishGroupInfo) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Request_PublishGroupInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.PublishGroupInfo != nil {
-		size, err := m.PublishGroupInfo.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xa2
-	}
-	return len(dAtA) - i, nil
-}
 func (m *Request_Leave) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1694,7 +1664,7 @@ func (m *Request_Leave) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2
 		i--
-		dAtA[i] = 0xaa
+		dAtA[i] = 0xa2
 	}
 	return len(dAtA) - i, nil
 }
@@ -1715,7 +1685,7 @@ func (m *Request_CancelRejoin) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x2
 		i--
-		dAtA[i] = 0xb2
+		dAtA[i] = 0xaa
 	}
 	return len(dAtA) - i, nil
 }
@@ -2554,18 +2524,6 @@ func (m *Request_GetGroupInfo) SizeVT() (n int) {
 	_ = l
 	if m.GetGroupInfo != nil {
 		l = m.GetGroupInfo.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *Request_PublishGroupInfo) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.PublishGroupInfo != nil {
-		l = m.PublishGroupInfo.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4891,47 +4849,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 36:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PublishGroupInfo", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Body.(*Request_PublishGroupInfo); ok {
-				if err := oneof.PublishGroupInfo.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &PublishGroupInfoRequest{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Body = &Request_PublishGroupInfo{PublishGroupInfo: v}
-			}
-			iNdEx = postIndex
-		case 37:
-			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Leave", wireType)
 			}
 			var msglen int
@@ -4971,7 +4888,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Request_Leave{Leave: v}
 			}
 			iNdEx = postIndex
-		case 38:
+		case 37:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CancelRejoin", wireType)
 			}

@@ -140,7 +140,9 @@ type Record struct {
 	// An MLSMessage. Empty for CREATION.
 	Body []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
 	// With COMMIT: the held proposals (MLSMessages) that body covers by reference.
-	Proposals     [][]byte `protobuf:"bytes,6,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	Proposals [][]byte `protobuf:"bytes,6,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	// With COMMIT: the external_pub of the new epoch's GroupInfo, which only a member can verify.
+	ExternalPub   []byte `protobuf:"bytes,7,opt,name=external_pub,json=externalPub,proto3" json:"external_pub,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *Record) GetBody() []byte {
 func (x *Record) GetProposals() [][]byte {
 	if x != nil {
 		return x.Proposals
+	}
+	return nil
+}
+
+func (x *Record) GetExternalPub() []byte {
+	if x != nil {
+		return x.ExternalPub
 	}
 	return nil
 }
@@ -965,10 +974,13 @@ func (x *FetchResponse) GetFirstSequence() uint64 {
 	return 0
 }
 
-// GetJoinRequest reads the material of the user's latest join.
+// GetJoinRequest reads the material of one of the user's joins.
 type GetJoinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OmitTree      bool                   `protobuf:"varint,1,opt,name=omit_tree,json=omitTree,proto3" json:"omit_tree,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	OmitTree bool                   `protobuf:"varint,1,opt,name=omit_tree,json=omitTree,proto3" json:"omit_tree,omitempty"`
+	// Selects the earliest retained join at or after this sequence. If there is none, or with zero,
+	// the reply is the latest join.
+	MinSequence   uint64 `protobuf:"varint,2,opt,name=min_sequence,json=minSequence,proto3" json:"min_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1010,6 +1022,13 @@ func (x *GetJoinRequest) GetOmitTree() bool {
 	return false
 }
 
+func (x *GetJoinRequest) GetMinSequence() uint64 {
+	if x != nil {
+		return x.MinSequence
+	}
+	return 0
+}
+
 type GetJoinResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  GetJoinResponse_Kind   `protobuf:"varint,1,opt,name=kind,proto3,enum=korvel.v1.GetJoinResponse_Kind" json:"kind,omitempty"`
@@ -1023,10 +1042,14 @@ type GetJoinResponse struct {
 	TreeEpoch uint64 `protobuf:"varint,5,opt,name=tree_epoch,json=treeEpoch,proto3" json:"tree_epoch,omitempty"`
 	TreeHash  []byte `protobuf:"bytes,6,opt,name=tree_hash,json=treeHash,proto3" json:"tree_hash,omitempty"`
 	Tree      []byte `protobuf:"bytes,7,opt,name=tree,proto3" json:"tree,omitempty"`
-	// The record that ended the user's previous membership, or zero if there was none.
-	PreviousRemovalSequence uint64 `protobuf:"varint,8,opt,name=previous_removal_sequence,json=previousRemovalSequence,proto3" json:"previous_removal_sequence,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The last record before this join at which the user was a member, or zero if there is none.
+	PreviousMemberSequence uint64 `protobuf:"varint,8,opt,name=previous_member_sequence,json=previousMemberSequence,proto3" json:"previous_member_sequence,omitempty"`
+	// The sequence of the user's latest join.
+	LatestSequence uint64 `protobuf:"varint,9,opt,name=latest_sequence,json=latestSequence,proto3" json:"latest_sequence,omitempty"`
+	// WELCOME: as in Record, for the commit that added the user.
+	ExternalPub   []byte `protobuf:"bytes,10,opt,name=external_pub,json=externalPub,proto3" json:"external_pub,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetJoinResponse) Reset() {
@@ -1108,11 +1131,25 @@ func (x *GetJoinResponse) GetTree() []byte {
 	return nil
 }
 
-func (x *GetJoinResponse) GetPreviousRemovalSequence() uint64 {
+func (x *GetJoinResponse) GetPreviousMemberSequence() uint64 {
 	if x != nil {
-		return x.PreviousRemovalSequence
+		return x.PreviousMemberSequence
 	}
 	return 0
+}
+
+func (x *GetJoinResponse) GetLatestSequence() uint64 {
+	if x != nil {
+		return x.LatestSequence
+	}
+	return 0
+}
+
+func (x *GetJoinResponse) GetExternalPub() []byte {
+	if x != nil {
+		return x.ExternalPub
+	}
+	return nil
 }
 
 type GetTreeRequest struct {
@@ -1342,51 +1379,6 @@ func (x *GetGroupInfoResponse) GetReservedMs() uint32 {
 	return 0
 }
 
-// PublishGroupInfoRequest replaces the current epoch's GroupInfo, to repair its external_pub.
-type PublishGroupInfoRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupInfo     []byte                 `protobuf:"bytes,1,opt,name=group_info,json=groupInfo,proto3" json:"group_info,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PublishGroupInfoRequest) Reset() {
-	*x = PublishGroupInfoRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PublishGroupInfoRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PublishGroupInfoRequest) ProtoMessage() {}
-
-func (x *PublishGroupInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PublishGroupInfoRequest.ProtoReflect.Descriptor instead.
-func (*PublishGroupInfoRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *PublishGroupInfoRequest) GetGroupInfo() []byte {
-	if x != nil {
-		return x.GroupInfo
-	}
-	return nil
-}
-
 // LeaveRequest makes the service propose the user's removal in each epoch until it is committed.
 type LeaveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1396,7 +1388,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1400,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1413,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
 }
 
 // CancelRejoinRequest removes an evicted user, who has no leaf for a commit to remove.
@@ -1434,7 +1426,7 @@ type CancelRejoinRequest struct {
 
 func (x *CancelRejoinRequest) Reset() {
 	*x = CancelRejoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1438,7 @@ func (x *CancelRejoinRequest) String() string {
 func (*CancelRejoinRequest) ProtoMessage() {}
 
 func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1451,7 @@ func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRejoinRequest.ProtoReflect.Descriptor instead.
 func (*CancelRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CancelRejoinRequest) GetUser() string {
@@ -1473,14 +1465,15 @@ var File_proto_korvel_v1_group_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/group.proto\x12\tkorvel.v1\"\xfa\x01\n" +
+	"\x1bproto/korvel/v1/group.proto\x12\tkorvel.v1\"\x9d\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.korvel.v1.Record.KindR\x04kind\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12\x12\n" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x12\x1c\n" +
-	"\tproposals\x18\x06 \x03(\fR\tproposals\"L\n" +
+	"\tproposals\x18\x06 \x03(\fR\tproposals\x12!\n" +
+	"\fexternal_pub\x18\a \x01(\fR\vexternalPub\"L\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCREATION\x10\x01\x12\n" +
@@ -1539,9 +1532,10 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x11.korvel.v1.RecordR\arecords\x12#\n" +
 	"\rhead_sequence\x18\x02 \x01(\x04R\fheadSequence\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12%\n" +
-	"\x0efirst_sequence\x18\x04 \x01(\x04R\rfirstSequence\"-\n" +
+	"\x0efirst_sequence\x18\x04 \x01(\x04R\rfirstSequence\"P\n" +
 	"\x0eGetJoinRequest\x12\x1b\n" +
-	"\tomit_tree\x18\x01 \x01(\bR\bomitTree\"\xf0\x02\n" +
+	"\tomit_tree\x18\x01 \x01(\bR\bomitTree\x12!\n" +
+	"\fmin_sequence\x18\x02 \x01(\x04R\vminSequence\"\xba\x03\n" +
 	"\x0fGetJoinResponse\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\x04kind\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -1551,8 +1545,11 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\n" +
 	"tree_epoch\x18\x05 \x01(\x04R\ttreeEpoch\x12\x1b\n" +
 	"\ttree_hash\x18\x06 \x01(\fR\btreeHash\x12\x12\n" +
-	"\x04tree\x18\a \x01(\fR\x04tree\x12:\n" +
-	"\x19previous_removal_sequence\x18\b \x01(\x04R\x17previousRemovalSequence\"G\n" +
+	"\x04tree\x18\a \x01(\fR\x04tree\x128\n" +
+	"\x18previous_member_sequence\x18\b \x01(\x04R\x16previousMemberSequence\x12'\n" +
+	"\x0flatest_sequence\x18\t \x01(\x04R\x0elatestSequence\x12!\n" +
+	"\fexternal_pub\x18\n" +
+	" \x01(\fR\vexternalPub\"G\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWELCOME\x10\x01\x12\f\n" +
@@ -1574,10 +1571,7 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x06pruned\x18\x03 \x01(\bR\x06pruned\x12#\n" +
 	"\rhead_sequence\x18\x04 \x01(\x04R\fheadSequence\x12\x1f\n" +
 	"\vreserved_ms\x18\x05 \x01(\rR\n" +
-	"reservedMs\"8\n" +
-	"\x17PublishGroupInfoRequest\x12\x1d\n" +
-	"\n" +
-	"group_info\x18\x01 \x01(\fR\tgroupInfo\"\x0e\n" +
+	"reservedMs\"\x0e\n" +
 	"\fLeaveRequest\")\n" +
 	"\x13CancelRejoinRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04userB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
@@ -1595,32 +1589,31 @@ func file_proto_korvel_v1_group_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_group_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_proto_korvel_v1_group_proto_goTypes = []any{
-	(Record_Kind)(0),                // 0: korvel.v1.Record.Kind
-	(GetJoinResponse_Kind)(0),       // 1: korvel.v1.GetJoinResponse.Kind
-	(*Record)(nil),                  // 2: korvel.v1.Record
-	(*GroupUpdate)(nil),             // 3: korvel.v1.GroupUpdate
-	(*GroupCursor)(nil),             // 4: korvel.v1.GroupCursor
-	(*SubscribeRequest)(nil),        // 5: korvel.v1.SubscribeRequest
-	(*CreateGroupRequest)(nil),      // 6: korvel.v1.CreateGroupRequest
-	(*CommitRequest)(nil),           // 7: korvel.v1.CommitRequest
-	(*ProposeUpdateRequest)(nil),    // 8: korvel.v1.ProposeUpdateRequest
-	(*CommitResponse)(nil),          // 9: korvel.v1.CommitResponse
-	(*Conflict)(nil),                // 10: korvel.v1.Conflict
-	(*SendRequest)(nil),             // 11: korvel.v1.SendRequest
-	(*SendResponse)(nil),            // 12: korvel.v1.SendResponse
-	(*FetchRequest)(nil),            // 13: korvel.v1.FetchRequest
-	(*FetchResponse)(nil),           // 14: korvel.v1.FetchResponse
-	(*GetJoinRequest)(nil),          // 15: korvel.v1.GetJoinRequest
-	(*GetJoinResponse)(nil),         // 16: korvel.v1.GetJoinResponse
-	(*GetTreeRequest)(nil),          // 17: korvel.v1.GetTreeRequest
-	(*GetTreeResponse)(nil),         // 18: korvel.v1.GetTreeResponse
-	(*GetGroupInfoRequest)(nil),     // 19: korvel.v1.GetGroupInfoRequest
-	(*GetGroupInfoResponse)(nil),    // 20: korvel.v1.GetGroupInfoResponse
-	(*PublishGroupInfoRequest)(nil), // 21: korvel.v1.PublishGroupInfoRequest
-	(*LeaveRequest)(nil),            // 22: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),     // 23: korvel.v1.CancelRejoinRequest
+	(Record_Kind)(0),             // 0: korvel.v1.Record.Kind
+	(GetJoinResponse_Kind)(0),    // 1: korvel.v1.GetJoinResponse.Kind
+	(*Record)(nil),               // 2: korvel.v1.Record
+	(*GroupUpdate)(nil),          // 3: korvel.v1.GroupUpdate
+	(*GroupCursor)(nil),          // 4: korvel.v1.GroupCursor
+	(*SubscribeRequest)(nil),     // 5: korvel.v1.SubscribeRequest
+	(*CreateGroupRequest)(nil),   // 6: korvel.v1.CreateGroupRequest
+	(*CommitRequest)(nil),        // 7: korvel.v1.CommitRequest
+	(*ProposeUpdateRequest)(nil), // 8: korvel.v1.ProposeUpdateRequest
+	(*CommitResponse)(nil),       // 9: korvel.v1.CommitResponse
+	(*Conflict)(nil),             // 10: korvel.v1.Conflict
+	(*SendRequest)(nil),          // 11: korvel.v1.SendRequest
+	(*SendResponse)(nil),         // 12: korvel.v1.SendResponse
+	(*FetchRequest)(nil),         // 13: korvel.v1.FetchRequest
+	(*FetchResponse)(nil),        // 14: korvel.v1.FetchResponse
+	(*GetJoinRequest)(nil),       // 15: korvel.v1.GetJoinRequest
+	(*GetJoinResponse)(nil),      // 16: korvel.v1.GetJoinResponse
+	(*GetTreeRequest)(nil),       // 17: korvel.v1.GetTreeRequest
+	(*GetTreeResponse)(nil),      // 18: korvel.v1.GetTreeResponse
+	(*GetGroupInfoRequest)(nil),  // 19: korvel.v1.GetGroupInfoRequest
+	(*GetGroupInfoResponse)(nil), // 20: korvel.v1.GetGroupInfoResponse
+	(*LeaveRequest)(nil),         // 21: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),  // 22: korvel.v1.CancelRejoinRequest
 }
 var file_proto_korvel_v1_group_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Record.kind:type_name -> korvel.v1.Record.Kind
@@ -1649,7 +1642,7 @@ func file_proto_korvel_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_group_proto_rawDesc), len(file_proto_korvel_v1_group_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,6 +42,11 @@ func (m *Record) CloneVT() *Record {
 		}
 		r.Proposals = tmpContainer
 	}
+	if rhs := m.ExternalPub; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ExternalPub = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -365,6 +370,7 @@ func (m *GetJoinRequest) CloneVT() *GetJoinRequest {
 	}
 	r := new(GetJoinRequest)
 	r.OmitTree = m.OmitTree
+	r.MinSequence = m.MinSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -384,7 +390,8 @@ func (m *GetJoinResponse) CloneVT() *GetJoinResponse {
 	r.Kind = m.Kind
 	r.Sequence = m.Sequence
 	r.TreeEpoch = m.TreeEpoch
-	r.PreviousRemovalSequence = m.PreviousRemovalSequence
+	r.PreviousMemberSequence = m.PreviousMemberSequence
+	r.LatestSequence = m.LatestSequence
 	if rhs := m.Message; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -404,6 +411,11 @@ func (m *GetJoinResponse) CloneVT() *GetJoinResponse {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Tree = tmpBytes
+	}
+	if rhs := m.ExternalPub; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ExternalPub = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -506,27 +518,6 @@ func (m *GetGroupInfoResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *PublishGroupInfoRequest) CloneVT() *PublishGroupInfoRequest {
-	if m == nil {
-		return (*PublishGroupInfoRequest)(nil)
-	}
-	r := new(PublishGroupInfoRequest)
-	if rhs := m.GroupInfo; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.GroupInfo = tmpBytes
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *PublishGroupInfoRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *LeaveRequest) CloneVT() *LeaveRequest {
 	if m == nil {
 		return (*LeaveRequest)(nil)
@@ -589,6 +580,13 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ExternalPub) > 0 {
+		i -= len(m.ExternalPub)
+		copy(dAtA[i:], m.ExternalPub)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExternalPub)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.Proposals) > 0 {
 		for iNdEx := len(m.Proposals) - 1; iNdEx >= 0; iNdEx-- {
@@ -1324,6 +1322,11 @@ func (m *GetJoinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinSequence))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.OmitTree {
 		i--
 		if m.OmitTree {
@@ -1367,8 +1370,20 @@ func (m *GetJoinResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PreviousRemovalSequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousRemovalSequence))
+	if len(m.ExternalPub) > 0 {
+		i -= len(m.ExternalPub)
+		copy(dAtA[i:], m.ExternalPub)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExternalPub)))
+		i--
+		dAtA[i] = 0x52
+	}
+	if m.LatestSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestSequence))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.PreviousMemberSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousMemberSequence))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -1623,46 +1638,6 @@ func (m *GetGroupInfoResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	return len(dAtA) - i, nil
 }
 
-func (m *PublishGroupInfoRequest) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *PublishGroupInfoRequest) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *PublishGroupInfoRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.GroupInfo) > 0 {
-		i -= len(m.GroupInfo)
-		copy(dAtA[i:], m.GroupInfo)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GroupInfo)))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *LeaveRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1764,6 +1739,10 @@ func (m *Record) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.ExternalPub)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2037,6 +2016,9 @@ func (m *GetJoinRequest) SizeVT() (n int) {
 	if m.OmitTree {
 		n += 2
 	}
+	if m.MinSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2072,8 +2054,15 @@ func (m *GetJoinResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.PreviousRemovalSequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousRemovalSequence))
+	if m.PreviousMemberSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousMemberSequence))
+	}
+	if m.LatestSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestSequence))
+	}
+	l = len(m.ExternalPub)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2148,20 +2137,6 @@ func (m *GetGroupInfoResponse) SizeVT() (n int) {
 	}
 	if m.ReservedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedMs))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *PublishGroupInfoRequest) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.GroupInfo)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2374,6 +2349,40 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Proposals = append(m.Proposals, make([]byte, postIndex-iNdEx))
 			copy(m.Proposals[len(m.Proposals)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExternalPub", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExternalPub = append(m.ExternalPub[:0], dAtA[iNdEx:postIndex]...)
+			if m.ExternalPub == nil {
+				m.ExternalPub = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4058,6 +4067,25 @@ func (m *GetJoinRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitTree = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinSequence", wireType)
+			}
+			m.MinSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4304,9 +4332,9 @@ func (m *GetJoinResponse) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousRemovalSequence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousMemberSequence", wireType)
 			}
-			m.PreviousRemovalSequence = 0
+			m.PreviousMemberSequence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4316,11 +4344,64 @@ func (m *GetJoinResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PreviousRemovalSequence |= uint64(b&0x7F) << shift
+				m.PreviousMemberSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestSequence", wireType)
+			}
+			m.LatestSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExternalPub", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExternalPub = append(m.ExternalPub[:0], dAtA[iNdEx:postIndex]...)
+			if m.ExternalPub == nil {
+				m.ExternalPub = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4778,91 +4859,6 @@ func (m *GetGroupInfoResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *PublishGroupInfoRequest) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: PublishGroupInfoRequest: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: PublishGroupInfoRequest: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GroupInfo", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.GroupInfo = append(m.GroupInfo[:0], dAtA[iNdEx:postIndex]...)
-			if m.GroupInfo == nil {
-				m.GroupInfo = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,126 @@
+package device_test
+
+import (
+	"errors"
+	"testing"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// joinAgain gives the user of member a new leaf in one of three ways, which index selects.
+func (h *harness) joinAgain(group device.GroupID, committer, member *fixture.Device, index int) {
+	switch index % 3 {
+	case 0:
+		h.requireSuccess(committer.ReplaceMembers(h.ctx, group, member.User()))
+	case 1:
+		h.requireSuccess(committer.RemoveMembers(h.ctx, group, member.User()))
+		h.requireSuccess(committer.AddMembers(h.ctx, group, member.User()))
+	default:
+		h.requireNoError(member.ResyncGroup(h.ctx, group))
+	}
+}
+
+// missJoins returns a device that was offline for joinCount joins, and the message after each.
+func (h *harness) missJoins(joinCount int) (returned *fixture.Device, sequences []uint64) {
+	sender, sibling := h.enrolUser(), h.enrolUser()
+	returned = h.linkDevice(sibling)
+	returned.Disconnect()
+	group := h.createGroup(sender, sibling)
+	for index := range joinCount {
+		if index > 0 {
+			h.joinAgain(group, sender, sibling, index)
+		}
+		h.requireNoError(sender.SyncGroup(h.ctx, group))
+		position, err := sender.Send(h.ctx, group, nil)
+		h.requireNoError(err)
+		sequences = append(sequences, position.Sequence)
+	}
+	returned.Connect()
+	return returned, sequences
+}
+
+func TestMessagesBetweenMissedJoinsAreDelivered(t *testing.T) {
+	h := newHarness(t)
+	returned, sequences := h.missJoins(7)
+	for _, expected := range sequences {
+		if event := h.receiveEvent(returned, device.EventMessage); event.Sequence != expected {
+			t.Fatalf("message has sequence %d, expected %d", event.Sequence, expected)
+		}
+	}
+}
+
+func TestMessagesBeforeTheRetainedJoinsAreAGap(t *testing.T) {
+	h := newHarness(t)
+	returned, sequences := h.missJoins(10)
+	if gap := h.receiveEvent(returned, device.EventGap); gap.Sequence > sequences[0] || gap.LastSequence < sequences[2] {
+		t.Fatalf("gap is %+v, expected it to cover the sequences %v", gap, sequences[:3])
+	}
+	if event := h.receiveEvent(returned, device.EventMessage); event.Sequence != sequences[3] {
+		t.Fatalf("message has sequence %d, expected %d", event.Sequence, sequences[3])
+	}
+}
+
+// raiseCredentialEpoch gives the leaf of member a higher credential epoch than its pool of KeyPackages.
+func (h *harness) raiseCredentialEpoch(group device.GroupID, member *fixture.Device) {
+	h.requireNoError(h.linkDevice(member).Close())
+	h.requireSuccess(member.UpdateLeaf(h.ctx, group))
+}
+
+func TestReplaceMembersInOneCommit(t *testing.T) {
+	h := newHarness(t)
+	committer, members := h.enrolUser(), []*fixture.Device{h.enrolUser(), h.enrolUser()}
+	group := h.createGroup(committer, members...)
+	h.raiseCredentialEpoch(group, members[0])
+	// The second commit replaces a leaf of the last-resort package with the same package.
+	for range 2 {
+		for _, member := range members {
+			member.Disconnect()
+		}
+		position, err := committer.ReplaceMembers(h.ctx, group, members[0].User(), members[1].User())
+		h.requireNoError(err)
+		for _, member := range members {
+			member.Connect()
+			h.receiveEvent(member, device.EventRemoved)
+			if joined := h.receiveEvent(member, device.EventJoined); joined.Sequence != position.Sequence {
+				t.Fatalf("joined at sequence %d, expected %d", joined.Sequence, position.Sequence)
+			}
+		}
+		h.requireDelivery(group, committer, members...)
+	}
+}
+
+func TestRemoveAndAddCannotLowerTheCredentialEpoch(t *testing.T) {
+	h := newHarness(t)
+	committer, member := h.enrolUser(), h.enrolUser()
+	group := h.createGroup(committer, member)
+	claimed, err := committer.ClaimKeyPackage(h.ctx, member.User())
+	h.requireNoError(err)
+	h.raiseCredentialEpoch(group, member)
+	_, err = committer.Commit(h.ctx, group, device.Change{Add: []*device.KeyPackage{claimed}, Remove: []string{member.User()}})
+	if !errors.Is(err, device.ErrKeyPackageRejected) {
+		t.Fatalf("Commit returned %v, expected ErrKeyPackageRejected", err)
+	}
+
+	secrets, err := committer.ExportSecrets()
+	h.requireNoError(err)
+	state := secrets.Groups[group].Group
+	unvalidated, err := mls.ImportGroup(&mls.Config{Identity: secrets.Config.Identity}, state.Context(), state.Tree(), state.ExportSecrets())
+	h.requireNoError(err)
+	keyPackage, err := mls.ParseKeyPackage(claimed.Data)
+	h.requireNoError(err)
+	result, err := unvalidated.Commit(mls.CommitOptions{Proposals: []*mls.Proposal{mls.NewRemoveProposal(1), mls.NewAddProposal(keyPackage)}})
+	h.requireNoError(err)
+	if _, _, err := state.ProcessCommit(result.Message, mls.ProcessOptions{}); !errors.Is(err, mls.ErrCredential) {
+		t.Errorf("a member's ProcessCommit returned %v, expected ErrCredential", err)
+	}
+	request := &korvelv1.CommitRequest{
+		Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal(), Welcome: (&mls.Message{Welcome: result.Welcome}).Marshal(),
+	}
+	_, err = h.OpenSession(secrets.User, secrets.DeviceKey).Call(h.ctx, &korvelv1.Request{GroupId: group[:], Body: &korvelv1.Request_Commit{Commit: request}})
+	if korvelv1.GetErrorCode(err) != korvelv1.Error_INVALID_ARGUMENT {
+		t.Errorf("the service returned %v, expected INVALID_ARGUMENT", err)
+	}
+}
