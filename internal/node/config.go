@@ -74,6 +74,7 @@ type ServiceConfig struct {
 	Retention      Duration `toml:"retention,omitempty"`
 	MaxPushDelay   Duration `toml:"max_push_delay,omitempty"`
 	WakeWebhookURL string   `toml:"wake_webhook_url,omitempty"`
+	WakeInterval   Duration `toml:"wake_interval,omitempty"`
 }
 
 // StorageConfig holds the sizes of a data node's caches and logs.

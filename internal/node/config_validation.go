@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"reflect"
 	"slices"
 	"strconv"
@@ -47,6 +48,9 @@ func (c *Config) Validate() error {
 		require(member.Address != "", key)
 		checkAddress(member.Address, key)
 	}
+	if c.Service.WakeWebhookURL != "" && !isHTTPURL(c.Service.WakeWebhookURL) {
+		problems = append(problems, errors.New("service.wake_webhook_url is not an http or https URL")) // It may hold a secret.
+	}
 	if len(problems) > 0 {
 		return errors.Join(problems...)
 	}
@@ -54,6 +58,11 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("sign_in: %w", err)
 	}
 	return nil
+}
+
+func isHTTPURL(text string) bool {
+	parsed, err := url.Parse(text)
+	return err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https") && parsed.Host != ""
 }
 
 func (c *Config) hasDialableAddress() bool {

@@ -23,8 +23,10 @@ import (
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/gateway"
 	"korvel.example/korvel/internal/group/groupservice"
+	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/signin"
+	"korvel.example/korvel/internal/wake"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -40,6 +42,7 @@ type node struct {
 	secrets        secretStore
 	signIn         *signin.Verifier
 	accountMetrics *accountservice.Metrics
+	webhook        *wake.Webhook
 	member         *cluster.Node
 	gateway        *gateway.Gateway
 	server         *gateway.Server
@@ -55,6 +58,7 @@ func Run(ctx context.Context, config *Config) (err error) {
 	defer signal.Stop(reloads)
 	n := &node{config: config, accountMetrics: accountservice.NewMetrics(), serveErrors: make(chan error, 3)}
 	n.logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))
+	n.webhook = wake.NewWebhook(config.Service.WakeWebhookURL, n.logger)
 	if err := n.secrets.reload(config); err != nil {
 		return err
 	}
@@ -66,7 +70,7 @@ func Run(ctx context.Context, config *Config) (err error) {
 		return fmt.Errorf("listen.client: %w", err)
 	}
 	defer listener.Close()
-	if n.member, err = cluster.Start(n.buildClusterConfig(ctx)); err != nil {
+	if n.member, err = cluster.Start(n.buildClusterConfig()); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.shutDown()) }()
@@ -121,7 +125,7 @@ func convertMembers(members []Member) (converted []cluster.Member) {
 	return converted
 }
 
-func (n *node) buildClusterConfig(ctx context.Context) cluster.Config {
+func (n *node) buildClusterConfig() cluster.Config {
 	c, storage := n.config, n.config.Storage
 	overrides := map[shard.NodeID]string{}
 	for _, member := range c.Cluster.AddressOverrides {
@@ -139,29 +143,43 @@ func (n *node) buildClusterConfig(ctx context.Context) cluster.Config {
 			BlockCacheBytes: storage.BlockCacheBytes, MemTableBytes: storage.MemTableBytes, LogRetentionBytes: storage.LogRetentionBytes,
 			SnapshotBytesPerSecond: storage.SnapshotBytesPerSecond, MinFreeDiskBytes: storage.MinFreeDiskBytes,
 		},
-		Services: n.buildServices(ctx),
+		Services: n.buildServices(),
 		Logger:   n.logger,
 	}
 }
 
-func (n *node) buildServices(ctx context.Context) map[shard.Kind]shard.ServiceFactory {
+func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 	publisher, policy := &gateway.Publisher{}, n.config.Service
 	accounts := accountservice.Config{
 		Issuer: &n.secrets, KeySet: &n.secrets, SignIn: n.signIn,
 		PublishUpdate: publisher.PublishAccountUpdate, IsOnline: publisher.IsOnline,
 		EvictionDelay: policy.EvictionDelay.Duration, Metrics: n.accountMetrics, Logger: n.logger,
 	}
-	if policy.WakeWebhookURL != "" {
-		accounts.WakeDevices = accountservice.NewWebhook(ctx, policy.WakeWebhookURL, n.logger).WakeDevices
-	}
 	groups := groupservice.Config{
 		IssuerKeys: &n.secrets, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
 		Retention: policy.Retention.Duration, CacheBytes: n.config.Storage.GroupCacheBytes, Logger: n.logger,
 	}
+	newAccountService, newGroupService := n.buildFactories(accounts, groups, publisher)
 	return map[shard.Kind]shard.ServiceFactory{
-		shard.KindAccount: publisher.WrapFactory(accountservice.NewFactory(accounts)),
-		shard.KindGroup:   publisher.WrapFactory(groupservice.NewFactory(groups)),
+		shard.KindAccount: publisher.WrapFactory(newAccountService),
+		shard.KindGroup:   publisher.WrapFactory(newGroupService),
 	}
+}
+
+// buildFactories adds the wake hook to both services if a webhook is configured.
+func (n *node) buildFactories(accounts accountservice.Config, groups groupservice.Config, publisher *gateway.Publisher) (newAccountService, newGroupService shard.ServiceFactory) {
+	if n.config.Service.WakeWebhookURL == "" {
+		return accountservice.NewFactory(accounts), groupservice.NewFactory(groups)
+	}
+	hook := wake.NewHook(wake.Config{
+		PostWakes: n.webhook.PostWakes, ListConnectedDevices: publisher.ListConnectedDevices, Interval: n.config.Service.WakeInterval.Duration,
+	})
+	publishEvents := groups.Publish
+	groups.Publish = func(id shard.ID, events []*servicepb.GroupEvent) {
+		publishEvents(id, events)
+		hook.ObserveGroupEvents(id, events)
+	}
+	return hook.WrapAccountFactory(accountservice.NewFactory(accounts)), hook.WrapGroupFactory(groupservice.NewFactory(groups))
 }
 
 func (n *node) startServers(listener net.Listener) error {
@@ -169,6 +187,7 @@ func (n *node) startServers(listener net.Listener) error {
 		Router: n.member.Router(), BuildHello: n.secrets.buildHello, Limits: n.config.Limits,
 		MaxPushDelay: cmp.Or(n.config.Service.MaxPushDelay.Duration, defaultMaxPushDelay),
 	})
+	n.gateway.ServePresence()
 	n.server = gateway.NewServer(n.gateway, listener, n.secrets.newClientTLSConfig())
 	healthpb.RegisterHealthServer(n.server.GRPC, healthServer{node: n})
 	adminServer := admin.NewServer(admin.Config{Router: n.member.Router(), SignIn: n.signIn, GetClusterStatus: n.member.GetStatus})
@@ -180,28 +199,6 @@ func (n *node) startServers(listener net.Listener) error {
 		n.startHTTPServer("listen.web", &http.Server{Addr: n.config.Listen.Web, Handler: console, TLSConfig: n.secrets.newClientTLSConfig()}),
 		n.startHTTPServer("listen.operations", &http.Server{Addr: n.config.Listen.Operations, Handler: n.buildOperationsHandler()}),
 	)
-}
-
-// startHTTPServer serves in the background, unless server.Addr, the value of key, is empty.
-func (n *node) startHTTPServer(key string, server *http.Server) error {
-	if server.Addr == "" {
-		return nil
-	}
-	listener, err := net.Listen("tcp", server.Addr)
-	if err != nil {
-		return fmt.Errorf("%s: %w", key, err)
-	}
-	server.ReadHeaderTimeout, server.IdleTimeout = 10*time.Second, 2*time.Minute
-	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug)
-	n.httpServers = append(n.httpServers, server)
-	go func() {
-		if server.TLSConfig != nil {
-			n.serveErrors <- server.ServeTLS(listener, "", "")
-		} else {
-			n.serveErrors <- server.Serve(listener)
-		}
-	}()
-	return nil
 }
 
 // shutDown answers the requests in flight, disconnects the clients and hands over leadership.

@@ -48,7 +48,7 @@ func (n *node) buildRegistry() *prometheus.Registry {
 	registry.MustRegister(n.gateway.ListCollectors()...)
 	registry.MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		n.member.Collector(), n.accountMetrics,
+		n.member.Collector(), n.accountMetrics, n.webhook,
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "korvel_certificate_expiry_timestamp_seconds", Help: "Earliest expiry of the node's loaded certificates.",
 		}, func() float64 {

@@ -31,7 +31,6 @@ type fixture struct {
 	laptop, phone *testDevice
 
 	updates   recorder[*korvelv1.AccountUpdate]
-	wakes     recorder[Wake]
 	evictions recorder[*servicepb.EvictRequest]
 }
 
@@ -74,7 +73,6 @@ func runWithFixture(t *testing.T, test func(*fixture)) {
 		factory := NewFactory(Config{
 			Issuer: issuer, KeySet: mustSucceed(credential.NewKeySet(issuer.PublicKey())), SignIn: plainTokenVerifier{}, Metrics: f.metrics,
 			PublishUpdate: func(_ shard.ID, _ string, update *korvelv1.AccountUpdate) { f.updates.recordValue(update) },
-			WakeDevices:   f.wakes.recordValue,
 		})
 		f.cluster = shardtest.NewCluster(t, shard.Layout{AccountShardCount: 1, GroupShardCount: 1}, map[shard.Kind]shard.ServiceFactory{
 			shard.KindAccount: factory,

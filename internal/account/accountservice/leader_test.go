@@ -1,12 +1,7 @@
 package accountservice
 
 import (
-	"encoding/hex"
 	"fmt"
-	"io"
-	"log/slog"
-	"net/http"
-	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -89,7 +84,6 @@ func TestEvictionDelaySurvivesLeaderChange(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.joinGroup("group")
 		f.revokeLaptop(&korvelv1.RevokeRequest{}, 0)
-		requireEqual(f, "wakes", fmt.Sprint(f.wakes.takeValues()), fmt.Sprint([]Wake{{testUser, []string{hex.EncodeToString(f.phone.key)}, WakeRevocation}}))
 		advanceClock(DefaultEvictionDelay / 2)
 		f.cluster.ChangeLeader(accountShard)
 		advanceClock(DefaultEvictionDelay/2 - time.Second)
@@ -119,26 +113,4 @@ func TestPushesAreCoalescedWithoutHoles(t *testing.T) {
 		requireEqual(f, "final version", version, 100)
 		requireEqual(f, "at most two pushes", len(updates) <= 2, true)
 	})
-}
-
-func TestWebhookSendsRevocationAheadOfBacklog(t *testing.T) {
-	const expected = `{"user":"kofi","devices":["ab"],"reason":"revocation"}`
-	received := make(chan struct{})
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if body, _ := io.ReadAll(r.Body); string(body) == expected {
-			close(received)
-		}
-		<-t.Context().Done()
-	}))
-	t.Cleanup(server.Close)
-	webhook := NewWebhook(t.Context(), server.URL, slog.New(slog.DiscardHandler))
-	for range 2 * webhookQueueLength {
-		webhook.WakeDevices(Wake{Reason: WakeAccountChanged})
-	}
-	webhook.WakeDevices(Wake{testUser, []string{"ab"}, WakeRevocation})
-	select {
-	case <-received:
-	case <-time.After(time.Minute):
-		t.Fatalf("the server did not receive %s", expected)
-	}
 }

@@ -56,8 +56,6 @@ func (p *publisher) publishChanges(ctx context.Context) {
 		for _, change := range p.takeChanges() {
 			if p.config.IsOnline(p.replica.ShardID(), change.User) {
 				p.logFailure(ctx, "publish update", p.publishChange(change))
-			} else {
-				p.wakeDevices(change.User, change.Account, WakeAccountChanged)
 			}
 		}
 	}

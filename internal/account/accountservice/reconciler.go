@@ -13,8 +13,8 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// wakeInterval is the period at which siblings are woken again until eviction starts.
-const wakeInterval = time.Minute
+// maxReconcileInterval is the longest time between two reconciliations of a pending account.
+const maxReconcileInterval = time.Minute
 
 // reconciler runs one worker for each account with a revocation that is not done.
 type reconciler struct {
@@ -95,8 +95,6 @@ type revocationWorker struct {
 	changed notifier
 	// evictionTimes is indexed by revocation count. It uses the monotonic clock.
 	evictionTimes map[uint64]time.Time
-	wokenCount    uint64
-	wokenTime     time.Time
 }
 
 // reconcileAccount does the work that is due and returns the time until more can be due.
@@ -106,10 +104,6 @@ func (w *revocationWorker) reconcileAccount(ctx context.Context) (isPending bool
 		return false, 0, err
 	}
 	w.config.Metrics.observeWorker(w, state.Revocations)
-	if state.RevocationCount > w.wokenCount || state.EvictionCount < state.RevocationCount && time.Since(w.wokenTime) >= wakeInterval {
-		w.wokenCount, w.wokenTime = state.RevocationCount, time.Now()
-		w.wakeDevices(w.user, state, WakeRevocation)
-	}
 	if account.CountBelow(state.Intents, state.RevocationCount) > 0 {
 		err = w.resolveStaleIntents(ctx, state.RevocationCount)
 	}
@@ -133,7 +127,7 @@ func (w *revocationWorker) resolveStaleIntents(ctx context.Context, revocationCo
 // findDueEviction returns the highest count of a revocation whose eviction delay has elapsed. The
 // wall clock is read once per revocation and term, so a jump cannot extend the delay without bound.
 func (w *revocationWorker) findDueEviction(state *accountpb.Account) (dueCount uint64, timeout time.Duration) {
-	now, timeout := time.Now(), wakeInterval
+	now, timeout := time.Now(), maxReconcileInterval
 	for _, status := range state.Revocations {
 		evictionTime, found := w.evictionTimes[status.RevocationCount]
 		if !found {

@@ -40,8 +40,6 @@ type Config struct {
 	PublishUpdate func(id shard.ID, user string, update *korvelv1.AccountUpdate)
 	// IsOnline reports whether any gateway has a session of user. The default is always true.
 	IsOnline func(id shard.ID, user string) bool
-	// WakeDevices is the hook for a mobile push service.
-	WakeDevices func(Wake)
 	// LeaseTerm must be equal on all nodes, because a new leader waits for its predecessor's leases.
 	LeaseTerm time.Duration
 	// EvictionDelay is the time from a revocation until the service proposes removing stale leaves.
@@ -61,9 +59,6 @@ func NewFactory(config Config) shard.ServiceFactory {
 	}
 	if config.IsOnline == nil {
 		config.IsOnline = func(shard.ID, string) bool { return true }
-	}
-	if config.WakeDevices == nil {
-		config.WakeDevices = func(Wake) {}
 	}
 	admitter, claims := &account.Admitter{Issuer: config.Issuer, KeySet: config.KeySet}, newClaimLimiter()
 	uploadSlots := make(chan struct{}, runtime.GOMAXPROCS(0))

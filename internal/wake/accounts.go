@@ -1,0 +1,149 @@
+package wake
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"korvel.example/korvel/internal/account"
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+)
+
+const (
+	// methodReportMessages takes a JSON array of the users who have new messages. It follows the
+	// methods of the account service.
+	methodReportMessages = 2 * servicepb.FirstServiceMethod
+	// lowPoolSize is a quarter of the SDK's default pool, which a connected device refills at half.
+	lowPoolSize = 8
+)
+
+// accountService wakes the devices of one account shard.
+type accountService struct {
+	shard.Service
+	config  Config
+	replica shard.Replica
+	reasons *coalescer[string, reasonSet]
+	// revokedUsers has no interval. revocationSignal has a value while it may be not empty.
+	revokedUsers     *coalescer[string, reasonSet]
+	revocationSignal chan struct{}
+}
+
+// WrapAccountFactory returns a factory whose services post wakes while they lead.
+func (h *Hook) WrapAccountFactory(factory shard.ServiceFactory) shard.ServiceFactory {
+	return func(replica shard.Replica, router shard.Router) shard.Service {
+		return &accountService{
+			Service: factory(replica, router), config: h.config, replica: replica,
+			reasons:      newCoalescer[string](h.config.Interval, mergeReasons),
+			revokedUsers: newCoalescer[string](0, mergeReasons), revocationSignal: make(chan struct{}, 1),
+		}
+	}
+}
+
+func mergeReasons(a, b reasonSet) reasonSet { return a | b }
+
+// HandleRequest implements shard.Service.
+func (s *accountService) HandleRequest(request shard.Request) {
+	if request.Method != methodReportMessages {
+		s.Service.HandleRequest(request)
+		return
+	}
+	request.ServeInGoroutine(func(_ context.Context, payload []byte) ([]byte, error) {
+		var users []string
+		err := json.Unmarshal(payload, &users)
+		for _, user := range users {
+			s.reasons.addValue(user, reasonMessage)
+		}
+		return nil, err
+	})
+}
+
+// ObserveApplied implements shard.Service.
+func (s *accountService) ObserveApplied(results []any) {
+	s.Service.ObserveApplied(results)
+	if s.replica.LeaderContext() == nil {
+		return
+	}
+	for _, result := range results {
+		for _, change := range result.(*account.Result).Changes {
+			if change.HasRevocation {
+				s.observeRevocation(change.User)
+			} else if reasons := classifyChange(change); reasons != 0 {
+				s.reasons.addValue(change.User, reasons)
+			}
+		}
+	}
+}
+
+func classifyChange(change *account.Change) (reasons reasonSet) {
+	state := change.Account
+	if state.MembershipVersion != change.PreviousMembershipVersion {
+		reasons |= reasonMembership
+	}
+	if state.HeadSequence != change.PreviousSequence {
+		reasons |= reasonSibling
+	}
+	if change.IsVisible && state.PoolEnd-state.PoolStart < lowPoolSize {
+		reasons |= reasonKeyPackages
+	}
+	return reasons
+}
+
+// RunLeader implements shard.Service.
+func (s *accountService) RunLeader(ctx context.Context) {
+	runConcurrently(ctx, s.Service.RunLeader, s.postRevocationWakes, s.postOrdinaryWakes)
+}
+
+func (s *accountService) postOrdinaryWakes(ctx context.Context) {
+	for shard.SleepContext(ctx, flushInterval) {
+		due := s.reasons.takeDue()
+		for users := range slices.Chunk(slices.Collect(maps.Keys(due)), maxBatchSize) {
+			if s.wakeSleepingDevices(ctx, users, due) != nil {
+				shard.SleepContext(ctx, retryDelay)
+				break
+			}
+			for _, user := range users {
+				delete(due, user)
+			}
+		}
+		for user, reasons := range due {
+			s.reasons.restoreValue(user, reasons)
+		}
+	}
+}
+
+func (s *accountService) wakeSleepingDevices(ctx context.Context, users []string, reasons map[string]reasonSet) error {
+	connected := s.config.ListConnectedDevices(ctx, s.replica.ShardID(), users)
+	accounts, err := s.readAccounts(users)
+	if err != nil {
+		return err
+	}
+	var wakes []Wake
+	for index, user := range users {
+		sleeping := slices.DeleteFunc(accounts[index].GetActiveKeys(), func(key []byte) bool {
+			return slices.ContainsFunc(connected[user], func(other []byte) bool { return bytes.Equal(key, other) })
+		})
+		wakes = appendWake(wakes, user, sleeping, reasons[user])
+	}
+	return s.postWakes(ctx, wakes)
+}
+
+func (s *accountService) postWakes(ctx context.Context, wakes []Wake) error {
+	if len(wakes) == 0 {
+		return nil
+	}
+	return s.config.PostWakes(ctx, wakes)
+}
+
+func (s *accountService) readAccounts(users []string) (accounts []*accountpb.Account, err error) {
+	err = s.replica.ViewSnapshot(func(reader shard.Reader) error {
+		for _, user := range users {
+			accounts = append(accounts, account.GetAccount(reader, user))
+		}
+		return nil
+	})
+	return accounts, err
+}

@@ -1,0 +1,99 @@
+package wake
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/internal/group"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	// groupInterval is the minimum time between two scans of one group's members.
+	groupInterval     = 5 * time.Second
+	maxUsersPerReport = 4096
+)
+
+// groupService reports the recipients of new messages to their account shards.
+type groupService struct {
+	shard.Service
+	replica shard.Replica
+	router  shard.Router
+	// senders holds the sender of a group's new messages, or "" if they have several.
+	senders *coalescer[group.ID, string]
+}
+
+// WrapGroupFactory returns a factory whose services act on ObserveGroupEvents.
+func (h *Hook) WrapGroupFactory(factory shard.ServiceFactory) shard.ServiceFactory {
+	return func(replica shard.Replica, router shard.Router) shard.Service {
+		service := &groupService{factory(replica, router), replica, router, newCoalescer[group.ID](min(groupInterval, h.config.Interval), mergeSenders)}
+		h.groupServices.Store(replica.ShardID(), service)
+		return service
+	}
+}
+
+func mergeSenders(a, b string) string {
+	if a == b {
+		return a
+	}
+	return ""
+}
+
+// ObserveGroupEvents receives the new records of the group shard id, on its leader.
+func (h *Hook) ObserveGroupEvents(id shard.ID, events []*servicepb.GroupEvent) {
+	service, _ := h.groupServices.Load(id)
+	for _, event := range events {
+		for _, record := range event.Records {
+			if record.Kind == korvelv1.Record_MESSAGE {
+				service.(*groupService).senders.addValue(group.ID(event.GroupId), record.User)
+			}
+		}
+	}
+}
+
+// RunLeader implements shard.Service.
+func (s *groupService) RunLeader(ctx context.Context) {
+	runConcurrently(ctx, s.Service.RunLeader, s.reportRecipients)
+}
+
+func (s *groupService) reportRecipients(ctx context.Context) {
+	for shard.SleepContext(ctx, flushInterval) {
+		usersByShard := map[shard.ID][]string{}
+		for user := range s.findRecipients(s.senders.takeDue()) {
+			id := servicepb.LocateAccount(s.router.Layout(), user)
+			usersByShard[id] = append(usersByShard[id], user)
+		}
+		for id, users := range usersByShard {
+			for batch := range slices.Chunk(users, maxUsersPerReport) {
+				payload, _ := json.Marshal(batch)
+				// The router follows a leader change. A report to a shard without a quorum is dropped.
+				s.router.CallAsync(ctx, id, methodReportMessages, payload, func([]byte, error) {})
+			}
+		}
+	}
+}
+
+func (s *groupService) findRecipients(senders map[group.ID]string) map[string]struct{} {
+	if len(senders) == 0 {
+		return nil
+	}
+	recipients := map[string]struct{}{}
+	// The group service reports unreadable state.
+	_ = s.replica.ViewSnapshot(func(reader shard.Reader) error {
+		return group.ReadSnapshot(reader, func(view *group.View) error {
+			for id, sender := range senders {
+				for _, user := range view.ListMembers(id) {
+					if user != sender {
+						recipients[user] = struct{}{}
+					}
+				}
+			}
+			return nil
+		})
+	})
+	return recipients
+}
