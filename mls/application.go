@@ -83,7 +83,7 @@ func (g *Group) Decrypt(message *Message) (*Group, *Decrypted, error) {
 func (g *Group) ReleaseSendingKey(epoch uint64, generation uint32) *Group {
 	keys := g.findMessageKeys(epoch)
 	err := keys.updateRatchet(keys.ownIndex, ContentApplication, func(r *ratchet) error {
-		_, err := r.takeRetainedKey(generation)
+		_, err := r.takeRetainedKey(g.suite(), generation)
 		return err
 	})
 	if err != nil || keys.context.Epoch != epoch {

@@ -23,9 +23,9 @@ func newLargeGroup(t testReporter, config *Config, memberCount int, isFull bool)
 		options.Proposals = append(options.Proposals, NewAddProposal(invitee.keyPackage))
 	}
 	result := requireValue(g.members[0].Commit(options))
-	opened := requireValue(OpenWelcome(result.Welcome, invitee.keyPackage.Ref(), invitee.secrets.InitKey, nil))
+	opened := requireValue(OpenWelcome(result.Welcome, invitee.keyPackage.Ref(), KeyPair{Private: invitee.secrets.InitKey}, nil))
 	tree := result.Group.Tree()
-	members := []*Group{result.Group, requireValue(opened.Join(config, tree, KeyPair{Private: invitee.secrets.EncryptionKey}, invitee.secrets.SignatureKey))}
+	members := []*Group{result.Group, requireValue(opened.Join(config, tree, KeyPair{Private: invitee.secrets.EncryptionKey}, KeyPair{Private: invitee.secrets.SignatureKey}))}
 	if isFull {
 		editor := tree.newEditor()
 		editor.root = fillParents(editor, editor.root, editor.depth)

@@ -1,6 +1,7 @@
 package mls
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"sync"
@@ -11,13 +12,16 @@ import (
 )
 
 // Cache shares results that depend only on public data between the groups of one
-// process: validated trees, the public outcome of commits, and valid signatures.
-// It never holds a secret. All Configs that share a Cache must have equivalent
-// Identity and ValidateCredential functions. It is safe for concurrent use.
+// process: validated trees and GroupInfos, the public outcome of commits, valid
+// signatures and the leaves of KeyPackages. It never holds a secret. All Configs
+// that share a Cache must have equivalent Identity and ValidateCredential
+// functions. It is safe for concurrent use.
 type Cache struct {
 	trees      *memoTable[*Tree]
 	commits    *memoTable[*commitOutcome]
 	signatures *memoTable[struct{}]
+	epochs     *memoTable[*PublicGroup]
+	leaves     *memoTable[[]byte]
 }
 
 // commitEntryWeight is the size of a cached commit relative to the other entries.
@@ -25,10 +29,16 @@ type Cache struct {
 // members have processed it.
 const commitEntryWeight = 16
 
-// NewCache returns a cache that keeps about maxEntries trees, as many signatures,
-// and a sixteenth as many commits.
+// NewCache returns a cache that keeps about maxEntries trees, as many signatures
+// and leaves, and a sixteenth as many commits and GroupInfos.
 func NewCache(maxEntries int) *Cache {
-	return &Cache{newMemoTable[*Tree](maxEntries), newMemoTable[*commitOutcome](maxEntries / commitEntryWeight), newMemoTable[struct{}](maxEntries)}
+	return &Cache{
+		trees:      newMemoTable[*Tree](maxEntries),
+		commits:    newMemoTable[*commitOutcome](maxEntries / commitEntryWeight),
+		signatures: newMemoTable[struct{}](maxEntries),
+		epochs:     newMemoTable[*PublicGroup](maxEntries / commitEntryWeight),
+		leaves:     newMemoTable[[]byte](maxEntries),
+	}
 }
 
 // FindTree returns the validated tree of context, or nil. c may be nil.
@@ -57,8 +67,29 @@ func (c *Cache) canShareTree(tree *Tree) bool {
 // commit's validation has established everything that ParseTree would check.
 func (c *Cache) storeJoinedTree(outcome *commitOutcome) {
 	if next := outcome.next; c.canShareTree(next.tree) && len(outcome.summary.Added) > 0 {
-		_, _ = c.memoizeTree(&next.context, func() (*Tree, error) { return next.tree, nil })
+		_, _ = c.memoizeTree(next.context, func() (*Tree, error) { return next.tree, nil })
 	}
+}
+
+// memoizeEpoch gives all joiners of the epoch that info describes one PublicGroup.
+func (c *Cache) memoizeEpoch(info *GroupInfo, tree *Tree, compute func() (*PublicGroup, error)) (*PublicGroup, error) {
+	if !c.canShareTree(tree) {
+		return compute()
+	}
+	return c.epochs.memoize(newCacheKey(info.Marshal()), compute)
+}
+
+// internLeaf returns a copy of encoding, the encoded leaf. All trees share the copy
+// of a KeyPackage's leaf, because one of last resort enters many groups.
+func (c *Cache) internLeaf(leaf *LeafNode, encoding []byte) []byte {
+	if c == nil || leaf.Source != LeafSourceKeyPackage {
+		return bytes.Clone(encoding)
+	}
+	content, _ := c.leaves.memoize(newCacheKey(leaf.Signature), func() ([]byte, error) { return bytes.Clone(encoding), nil })
+	if !bytes.Equal(content, encoding) {
+		return bytes.Clone(encoding)
+	}
+	return content
 }
 
 func (c *Cache) verifySignature(suite *ciphersuite.Suite, publicKey []byte, label string, content, signature []byte) error {

@@ -44,7 +44,7 @@ type CommitResult struct {
 
 // Commit creates a commit (RFC 9420 section 12.4.1).
 func (g *Group) Commit(options CommitOptions) (*CommitResult, error) {
-	return g.createCommit(g.schedule.getSecret(secretInit), options)
+	return g.createCommit(g.getSecret(secretInit), options)
 }
 
 // ExternalCommitOptions describes an external commit.

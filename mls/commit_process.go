@@ -15,9 +15,7 @@ func (p *PublicGroup) ProcessCommit(commit *Message, proposals []*Message) (*Pub
 		return nil, nil, err
 	}
 	content.releaseBuffer()
-	next := *outcome.next
-	next.config = p.config
-	return &next, &outcome.summary, nil
+	return outcome.next.withConfig(p.config), &outcome.summary, nil
 }
 
 // handshakeUnwrapper is the unwrapHandshake method of a PublicGroup or a Group.
@@ -49,7 +47,7 @@ func (p *PublicGroup) computeCommitKey(commit *authenticatedContent) cacheKey {
 	if commit.hasValidMembershipTag {
 		return newCacheKey(p.confirmationTag, nil, commit.MembershipTag)
 	}
-	return newCacheKey(p.confirmationTag, commit.marshalTBM(&p.context))
+	return newCacheKey(p.confirmationTag, commit.marshalTBM(p.context))
 }
 
 // validateCommit performs the public steps of RFC 9420 section 12.4.2.
@@ -123,8 +121,8 @@ func (p *PublicGroup) resolveProposals(config *Config, unwrap handshakeUnwrapper
 // LeafSecrets are the secrets behind a leaf that another holder of the own leaf created.
 type LeafSecrets struct {
 	EncryptionKey KeyPair
-	// SignatureKey is the private key. It may be nil if the key is unchanged.
-	SignatureKey []byte
+	// SignatureKey may be zero if the key is unchanged.
+	SignatureKey KeyPair
 	// PathSecret is CommitOptions.PathSecret, if the leaf came with an update path.
 	PathSecret []byte
 	// InitSecret is the init secret of an external commit. If it is nil, a Group
@@ -236,7 +234,7 @@ func (g *Group) decryptUpdatePath(previous *PublicGroup, path *UpdatePath, outco
 		if err != nil {
 			return nil, err
 		}
-		provisional := outcome.next.context
+		provisional := *outcome.next.context
 		provisional.ConfirmedTranscriptHash = previous.context.ConfirmedTranscriptHash
 		stepIndex := outcome.findCommonStep(g.ownIndex)
 		if pathSecret, err = outcome.decryptPathSecret(path, stepIndex, &provisional, g.privateKeys, &publicKeys); err != nil {
@@ -268,7 +266,7 @@ func (g *Group) dropReplacedKeys(oldTree *Tree) (pathPublicKeys, error) {
 func (g *Group) selectInitSecret(outcome *commitOutcome, suppliedSecret []byte) ([]byte, error) {
 	switch {
 	case !outcome.summary.External:
-		return g.schedule.getSecret(secretInit), nil
+		return g.getSecret(secretInit), nil
 	case suppliedSecret != nil:
 		return suppliedSecret, nil
 	case !g.isMember():

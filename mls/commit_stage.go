@@ -67,7 +67,7 @@ func (p *PublicGroup) stageProposals(config *Config, sender Sender, proposals []
 		return nil, fmt.Errorf("%w: epoch %d has no successor", ErrInvalidCommit, p.Epoch())
 	}
 	outcome := &commitOutcome{
-		next:    &PublicGroup{config: config, context: p.context},
+		next:    &PublicGroup{config: config, context: new(*p.context)},
 		summary: CommitSummary{Committer: LeafIndex(sender.Index), Proposals: proposals},
 	}
 	if sender.Type == SenderNewMemberCommit {
@@ -78,7 +78,7 @@ func (p *PublicGroup) stageProposals(config *Config, sender Sender, proposals []
 	if err := s.classifyProposals(); err != nil {
 		return nil, err
 	}
-	if s.validator, err = newLeafValidator(config, &s.next.context); err != nil {
+	if s.validator, err = newLeafValidator(config, s.next.context); err != nil {
 		return nil, err
 	}
 	if err := s.validateProposedLeaves(); err != nil {

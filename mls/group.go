@@ -46,7 +46,7 @@ func CreateGroup(config *Config, options CreateOptions) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	tree := &Tree{config: config, suite: suite, root: newLeafTreeNode(leaf.LeafNode, leaf.Marshal())}
+	tree := &Tree{config: config, suite: suite, root: newLeafTreeNode(nil, leaf.LeafNode, leaf.Marshal())}
 	context := GroupContext{Suite: suite, GroupID: options.GroupID, TreeHash: tree.newWalker().hashSubtree(tree.root, 0), Extensions: options.Extensions}
 	if err := tree.validate(&context); err != nil {
 		return nil, err
@@ -56,7 +56,7 @@ func CreateGroup(config *Config, options CreateOptions) (*Group, error) {
 		public:       &PublicGroup{config: config, context: context.clone(), tree: tree},
 		signatureKey: leaf.signatureKeyPair,
 		privateKeys:  []NodeSecret{{0, leaf.encryptionKeyPair.Private}},
-		schedule:     newKeySchedule(suite, epochSecret),
+		schedule:     keySchedule{secrets: bytes.Clone(epochSecret)},
 	}
 	g.public.confirmationTag = g.schedule.computeConfirmationTag(&context)
 	return g, nil
@@ -87,8 +87,8 @@ func (p *PublicGroup) JoinFromCreation(secrets LeafSecrets, epochSecret []byte) 
 	if err := g.setOwnLeaf(0, leaf, secrets.EncryptionKey, secrets.SignatureKey); err != nil {
 		return nil, err
 	}
-	g.schedule = newKeySchedule(g.suite(), epochSecret)
-	if err := g.schedule.verifyConfirmationTag(&p.context, p.confirmationTag); err != nil {
+	g.schedule = keySchedule{secrets: bytes.Clone(epochSecret)}
+	if err := g.schedule.verifyConfirmationTag(p.context, p.confirmationTag); err != nil {
 		return nil, err
 	}
 	return g, nil
@@ -110,8 +110,8 @@ func (g *Group) newSuccessor(outcome *commitOutcome) *Group {
 }
 
 // setOwnLeaf checks that the keys belong to leaf and makes it the leaf of g, which
-// is under construction. A nil signatureKey keeps the current one.
-func (g *Group) setOwnLeaf(index LeafIndex, leaf *LeafNode, encryptionKey KeyPair, signatureKey []byte) (err error) {
+// is under construction. A zero signatureKey keeps the current one.
+func (g *Group) setOwnLeaf(index LeafIndex, leaf *LeafNode, encryptionKey, signatureKey KeyPair) (err error) {
 	suite := g.suite()
 	if encryptionKey, err = completeKeyPair(encryptionKey, suite.DerivePublicKey); err != nil {
 		return err
@@ -119,8 +119,8 @@ func (g *Group) setOwnLeaf(index LeafIndex, leaf *LeafNode, encryptionKey KeyPai
 	if !bytes.Equal(encryptionKey.Public, leaf.EncryptionKey) {
 		return fmt.Errorf("%w: encryption_key of leaf %d", ErrKeyMismatch, index)
 	}
-	if signatureKey != nil && !bytes.Equal(signatureKey, g.signatureKey.Private) {
-		if g.signatureKey, err = completeKeyPair(KeyPair{Private: signatureKey}, suite.DeriveSigningPublicKey); err != nil {
+	if signatureKey.Private != nil && !bytes.Equal(signatureKey.Private, g.signatureKey.Private) {
+		if g.signatureKey, err = completeKeyPair(signatureKey, suite.DeriveSigningPublicKey); err != nil {
 			return err
 		}
 	}
@@ -149,7 +149,7 @@ func (g *Group) suite() *ciphersuite.Suite { return g.public.context.Suite }
 func (g *Group) Public() *PublicGroup { return g.public }
 
 // Context returns the GroupContext.
-func (g *Group) Context() *GroupContext { return &g.public.context }
+func (g *Group) Context() *GroupContext { return g.public.context }
 
 // Tree returns the ratchet tree.
 func (g *Group) Tree() *Tree { return g.public.tree }

@@ -28,7 +28,9 @@ func ParseGroupContext(data []byte) (*GroupContext, error) {
 }
 
 // clone returns a copy that does not retain the buffer that c was decoded from.
-func (c *GroupContext) clone() GroupContext { return readGroupContext(&decoder{input: c.Marshal()}) }
+func (c *GroupContext) clone() *GroupContext {
+	return new(readGroupContext(&decoder{input: c.Marshal()}))
+}
 
 func (c *GroupContext) appendTo(dst []byte) []byte {
 	dst = appendUint16(appendProtocolVersion(dst), c.Suite.ID())
@@ -104,7 +106,7 @@ type GroupInfoOptions struct {
 // SignGroupInfo returns a GroupInfo of the current epoch, with an external_pub extension.
 func (g *Group) SignGroupInfo(options GroupInfoOptions) (_ *GroupInfo, err error) {
 	info := &GroupInfo{
-		Context:         g.public.context,
+		Context:         *g.public.context,
 		Extensions:      options.Extensions.With(Extension{ExtensionExternalPub, wire.AppendVector(nil, g.deriveExternalKey().Public)}),
 		ConfirmationTag: g.public.confirmationTag,
 		Signer:          g.ownIndex,

@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"fmt"
 
+	"korvel.example/korvel/mls/ciphersuite"
 	"korvel.example/korvel/mls/wire"
 )
 
-const groupStateFormatVersion = 0x51
+const groupStateFormatVersion = 0x52
 
 // MarshalState encodes everything but the tree, for trusted and confidential
 // storage. The size is O(log n) plus a constant for each sender seen in a
@@ -15,8 +16,7 @@ const groupStateFormatVersion = 0x51
 func (g *Group) MarshalState() []byte {
 	dst := g.public.appendState(append(make([]byte, 0, 1024+384*len(g.pastEpochs)), groupStateFormatVersion))
 	dst = wire.AppendVector(wire.AppendVector(appendUint32(dst, g.ownIndex), g.signatureKey.Private), g.signatureKey.Public)
-	dst = append(appendNodeSecrets(dst, g.privateKeys), g.schedule.secrets...)
-	dst = g.schedule.exporterTree.appendTo(g.schedule.secretTree.appendTo(dst))
+	dst = g.schedule.appendTo(appendNodeSecrets(dst, g.privateKeys))
 	return appendList(dst, g.pastEpochs, pastEpoch.appendTo)
 }
 
@@ -32,8 +32,7 @@ func LoadGroup(config *Config, state []byte, tree *Tree) (*Group, error) {
 		g.ownIndex = LeafIndex(d.readUint32())
 		g.signatureKey = KeyPair{Private: d.readSecret(), Public: d.readSecret()}
 		g.privateKeys = readNodeSecrets(d)
-		secrets := bytes.Clone(d.readBytes(int(secretKindCount) * g.suite().HashSize()))
-		g.schedule = keySchedule{secrets, readSecretNode(d, tree.depth), readSecretNode(d, exporterTreeDepth)}
+		g.schedule = readKeySchedule(d, g.suite(), tree.depth)
 		d.readList(func() { g.pastEpochs = append(g.pastEpochs, readPastEpoch(d)) })
 		if err := g.checkPrivateKeyNodes(); err != nil {
 			d.setError(err)
@@ -58,6 +57,21 @@ func (g *Group) checkPrivateKeyNodes() error {
 	return nil
 }
 
+func (k *keySchedule) appendTo(dst []byte) []byte {
+	if dst = append(wire.AppendOptional(dst, k.isExpanded()), k.secrets...); !k.isExpanded() {
+		return dst
+	}
+	return k.exporterTree.appendTo(k.secretTree.appendTo(dst))
+}
+
+func readKeySchedule(d *decoder, suite *ciphersuite.Suite, depth int) keySchedule {
+	if isExpanded := d.readOptional(); !isExpanded {
+		return keySchedule{secrets: bytes.Clone(d.readBytes(suite.HashSize()))}
+	}
+	secrets := bytes.Clone(d.readBytes(int(secretKindCount) * suite.HashSize()))
+	return keySchedule{secrets, readSecretTree(d, suite, depth), readSecretTree(d, suite, exporterTreeDepth)}
+}
+
 func (p pastEpoch) appendTo(dst []byte) []byte {
 	dst = appendUint32(wire.AppendVector(p.context.appendTo(dst), p.senderDataSecret), p.ownIndex)
 	dst = p.secretTree.appendTo(append(dst, p.treeDepth))
@@ -68,9 +82,9 @@ func (p pastEpoch) appendTo(dst []byte) []byte {
 
 func readPastEpoch(d *decoder) (past pastEpoch) {
 	context := readGroupContext(d)
-	past.context, past.senderDataSecret, past.ownIndex = new(context.clone()), d.readSecret(), LeafIndex(d.readUint32())
+	past.context, past.senderDataSecret, past.ownIndex = context.clone(), d.readSecret(), LeafIndex(d.readUint32())
 	depth := d.readDepth()
-	past.treeDepth, past.secretTree = uint8(depth), readSecretNode(d, depth)
+	past.treeDepth, past.secretTree = uint8(depth), readSecretTree(d, context.Suite, depth)
 	d.readList(func() {
 		past.replacedLeaves = append(past.replacedLeaves, replacedLeaf{LeafIndex(d.readUint32()), bytes.Clone(d.readVector())})
 	})

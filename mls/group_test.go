@@ -57,7 +57,7 @@ func TestCommitFromOwnLeafNeedsMatchingSecrets(t *testing.T) {
 	for _, memberCount := range []int{1, 5} {
 		g := newDefaultTestGroup(t, memberCount)
 		sibling, signatureKey := g.members[0], g.suite.GenerateSigningKey()
-		secrets := LeafSecrets{EncryptionKey: g.suite.GenerateKeyPair(), SignatureKey: signatureKey.Private, PathSecret: g.suite.RandomSecret()}
+		secrets := LeafSecrets{EncryptionKey: g.suite.GenerateKeyPair(), SignatureKey: signatureKey, PathSecret: g.suite.RandomSecret()}
 		result := g.commit(0, CommitOptions{Leaf: LeafOptions{EncryptionKey: secrets.EncryptionKey, SignatureKey: signatureKey}, PathSecret: secrets.PathSecret})
 		next, _, err := sibling.ProcessCommit(result.Message, supplySecrets(secrets))
 		requireNoError(t, err)
@@ -79,7 +79,7 @@ func TestJoinFromExternalCommit(t *testing.T) {
 	g := newDefaultTestGroup(t, 4)
 	public := requireValue(NewPublicGroup(g.config, g.info, g.follower))
 	leaf, secrets := g.newLeafOptions(), LeafSecrets{EncryptionKey: g.suite.GenerateKeyPair(), PathSecret: g.suite.RandomSecret()}
-	leaf.EncryptionKey, secrets.SignatureKey = secrets.EncryptionKey, leaf.SignatureKey.Private
+	leaf.EncryptionKey, secrets.SignatureKey = secrets.EncryptionKey, leaf.SignatureKey
 	withoutInitSecret := supplySecrets(secrets)
 	result := requireValue(public.CommitExternally(ExternalCommitOptions{Leaf: leaf, PathSecret: secrets.PathSecret, LeafExtensions: func(initSecret []byte) (Extensions, error) {
 		secrets.InitSecret = initSecret
@@ -99,7 +99,7 @@ func TestJoinFromCreation(t *testing.T) {
 	}}
 	creator := requireValue(CreateGroup(nil, options))
 	public := requireValue(NewPublicGroup(nil, requireValue(creator.SignGroupInfo(GroupInfoOptions{IncludeTree: true})), nil))
-	secrets := LeafSecrets{EncryptionKey: options.Leaf.EncryptionKey, SignatureKey: options.Leaf.SignatureKey.Private}
+	secrets := LeafSecrets{EncryptionKey: options.Leaf.EncryptionKey, SignatureKey: options.Leaf.SignatureKey}
 	requireEqualBytes(t, "state", requireValue(public.JoinFromCreation(secrets, options.EpochSecret)).MarshalState(), creator.MarshalState())
 	_, err := public.JoinFromCreation(secrets, suite.RandomSecret())
 	requireError(t, err, ErrConfirmationTag)
@@ -132,14 +132,15 @@ func TestReInitClosesGroup(t *testing.T) {
 func TestSafeExportSecretIsConsumed(t *testing.T) {
 	g := newDefaultTestGroup(t, 2)
 	const component = 0x667a
-	expected := g.members[1].schedule.exporterTree.secret
+	rootSecret := g.members[1].ExportSecrets().ExporterTree[0].Secret
+	expected := rootSecret
 	for bit := 15; bit >= 0; bit-- {
 		expected = g.suite.ExpandWithLabel(expected, "tree", []byte([]string{"left", "right"}[component>>bit&1]), g.suite.HashSize())
 	}
 	next, secret, err := g.members[0].SafeExportSecret(component)
 	requireNoError(t, err)
 	requireEqualBytes(t, "exported secret", secret, expected)
-	if state := next.MarshalState(); bytes.Contains(state, secret) || bytes.Contains(state, g.members[0].schedule.exporterTree.secret) {
+	if state := next.MarshalState(); bytes.Contains(state, secret) || bytes.Contains(state, rootSecret) || bytes.Contains(state, g.members[0].schedule.secrets) {
 		t.Fatal("stored state contains a consumed secret")
 	}
 	_, _, err = reloadGroup(next).SafeExportSecret(component)

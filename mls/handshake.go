@@ -28,7 +28,7 @@ func (g *Group) ownSender() Sender {
 func (g *Group) wrapHandshake(content *authenticatedContent, encrypt *EncryptOptions) (*Group, *Message, error) {
 	if encrypt == nil {
 		if g.isMember() {
-			content.MembershipTag = g.suite().MAC(g.schedule.getSecret(secretMembership), content.marshalTBM(g.Context()))
+			content.MembershipTag = g.suite().MAC(g.getSecret(secretMembership), content.marshalTBM(g.Context()))
 		}
 		return g, &Message{Public: content.PublicMessage}, nil
 	}
@@ -52,7 +52,7 @@ func (g *Group) decodeHandshake(message *Message, expected ContentType) (*authen
 	}
 	content, err := g.public.unwrapHandshake(message, expected)
 	if err == nil && content.Sender.Type == SenderMember {
-		content.hasValidMembershipTag = g.suite().VerifyMAC(g.schedule.getSecret(secretMembership), content.marshalTBM(g.Context()), content.MembershipTag)
+		content.hasValidMembershipTag = g.suite().VerifyMAC(g.getSecret(secretMembership), content.marshalTBM(g.Context()), content.MembershipTag)
 	}
 	return content, err
 }
@@ -136,7 +136,7 @@ func (g *Group) ProposeUpdate(leafOptions LeafOptions, options ProposalOptions) 
 	if err != nil {
 		return nil, err
 	}
-	result.Secrets = &LeafSecrets{EncryptionKey: leaf.encryptionKeyPair, SignatureKey: leaf.signatureKeyPair.Private}
+	result.Secrets = &LeafSecrets{EncryptionKey: leaf.encryptionKeyPair, SignatureKey: leaf.signatureKeyPair}
 	return result, nil
 }
 

@@ -67,7 +67,7 @@ func (g *testGroup) newInviteeWithLeaf(leaf LeafOptions) testInvitee {
 }
 
 func (i testInvitee) joinGroup(config *Config, welcome *Welcome, encodedTree []byte) (*Group, error) {
-	opened, err := OpenWelcome(welcome, i.keyPackage.Ref(), i.secrets.InitKey, nil)
+	opened, err := OpenWelcome(welcome, i.keyPackage.Ref(), KeyPair{Private: i.secrets.InitKey}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func (i testInvitee) joinGroup(config *Config, welcome *Welcome, encodedTree []b
 	if err != nil {
 		return nil, err
 	}
-	return opened.Join(config, tree, KeyPair{Private: i.secrets.EncryptionKey, Public: i.keyPackage.Leaf.EncryptionKey}, i.secrets.SignatureKey)
+	return opened.Join(config, tree, KeyPair{Private: i.secrets.EncryptionKey, Public: i.keyPackage.Leaf.EncryptionKey}, KeyPair{Private: i.secrets.SignatureKey})
 }
 
 func reparseMessage(message *Message) *Message { return requireValue(ParseMessage(message.Marshal())) }

@@ -22,7 +22,7 @@ type replacedLeaf struct {
 }
 
 func (g *Group) currentMessageKeys() messageKeys {
-	return messageKeys{g.Context(), g.schedule.getSecret(secretSenderData), g.schedule.secretTree, uint8(g.Tree().depth), g.ownIndex}
+	return messageKeys{g.Context(), g.getSecret(secretSenderData), g.schedule.getSecretTree(g.suite()), uint8(g.Tree().depth), g.ownIndex}
 }
 
 // findMessageKeys falls back to the current epoch, whose keys reject the message.
@@ -42,6 +42,7 @@ func (g *Group) withMessageKeys(keys messageKeys) *Group {
 		next.pastEpochs = slices.Clone(g.pastEpochs)
 		next.pastEpochs[index].messageKeys = keys
 	} else {
+		next.schedule = g.schedule.expand(g.suite())
 		next.schedule.secretTree = keys.secretTree
 	}
 	return &next

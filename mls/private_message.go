@@ -24,7 +24,7 @@ type EncryptOptions struct {
 type messageKeys struct {
 	context          *GroupContext
 	senderDataSecret []byte
-	secretTree       *secretNode
+	secretTree       *secretTree
 	treeDepth        uint8
 	ownIndex         LeafIndex
 }
@@ -57,7 +57,7 @@ func deriveSenderDataKey(suite *ciphersuite.Suite, senderDataSecret, ciphertext 
 func (k *messageKeys) takeSendingKey(contentType ContentType, options EncryptOptions) (key messageKey, err error) {
 	err = k.updateRatchet(k.ownIndex, contentType, func(r *ratchet) (err error) {
 		if key.RetainedKey, err = r.takeKey(k.context.Suite, r.generation); options.RetainKey {
-			r.retainKeys(key.RetainedKey)
+			r.retainKeys(k.context.Suite, key.appendTo(make([]byte, 0, 48)))
 		}
 		return err
 	})

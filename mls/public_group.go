@@ -11,8 +11,9 @@ import (
 // tracks a group with it, and a [Group] validates commits with the same code. It
 // is immutable and safe for concurrent use.
 type PublicGroup struct {
-	config          *Config
-	context         GroupContext
+	config *Config
+	// context is allocated separately, so that a past epoch can retain it without the tree.
+	context         *GroupContext
 	tree            *Tree
 	confirmationTag []byte
 	isReinitialized bool
@@ -36,18 +37,31 @@ func NewPublicGroup(config *Config, info *GroupInfo, tree *Tree) (_ *PublicGroup
 	if err := tree.checkContext(&info.Context); err != nil {
 		return nil, err
 	}
-	public := &PublicGroup{config: config.orDefault(), context: info.Context.clone(), tree: tree, confirmationTag: bytes.Clone(info.ConfirmationTag)}
-	if err := public.verifyGroupInfoSignature(info); err != nil {
+	config = config.orDefault()
+	public, err := config.Cache.memoizeEpoch(info, tree, func() (*PublicGroup, error) {
+		public := &PublicGroup{config: config, context: info.Context.clone(), tree: tree, confirmationTag: bytes.Clone(info.ConfirmationTag)}
+		if key, err := info.ExternalPublicKey(); err == nil {
+			public.externalPublicKey = bytes.Clone(key)
+		}
+		return public, public.verifyGroupInfoSignature(info)
+	})
+	if err != nil {
 		return nil, err
 	}
-	if key, err := info.ExternalPublicKey(); err == nil {
-		public.externalPublicKey = bytes.Clone(key)
+	return public.withConfig(config), nil
+}
+
+// withConfig adapts a PublicGroup that another Config may have stored in the cache.
+func (p *PublicGroup) withConfig(config *Config) *PublicGroup {
+	if p.config != config {
+		p = new(*p)
+		p.config = config
 	}
-	return public, nil
+	return p
 }
 
 // Context returns the GroupContext.
-func (p *PublicGroup) Context() *GroupContext { return &p.context }
+func (p *PublicGroup) Context() *GroupContext { return p.context }
 
 // Tree returns the ratchet tree.
 func (p *PublicGroup) Tree() *Tree { return p.tree }
@@ -57,7 +71,7 @@ func (p *PublicGroup) Epoch() uint64 { return p.context.Epoch }
 
 // InterimTranscriptHash returns the interim transcript hash (RFC 9420 section 8.2).
 func (p *PublicGroup) InterimTranscriptHash() []byte {
-	return computeInterimTranscriptHash(&p.context, p.confirmationTag)
+	return computeInterimTranscriptHash(p.context, p.confirmationTag)
 }
 
 func (p *PublicGroup) checkActive() error {
@@ -107,7 +121,7 @@ func (p *PublicGroup) verifyGroupInfoSignature(info *GroupInfo) error {
 // [GroupInfo.MarshalCompact]. It does not verify the result.
 func (p *PublicGroup) ExpandGroupInfo(compact []byte, signer LeafIndex) (*GroupInfo, error) {
 	return parse("compact GroupInfo", compact, func(d *decoder) *GroupInfo {
-		return &GroupInfo{p.context, readExtensions(d), p.confirmationTag, signer, d.readVector()}
+		return &GroupInfo{*p.context, readExtensions(d), p.confirmationTag, signer, d.readVector()}
 	})
 }
 
@@ -145,7 +159,7 @@ func (p *PublicGroup) verifyHandshakeSignature(config *Config, content *authenti
 	default:
 		return fmt.Errorf("%w: sender type %d cannot send this content of type %d", ErrInvalidSender, sender.Type, content.ContentType)
 	}
-	return content.verifySignature(config, &p.context, key)
+	return content.verifySignature(config, p.context, key)
 }
 
 const publicStateFormatVersion = 0x41

@@ -1,144 +1,133 @@
 package mls
 
 import (
+	"bytes"
 	"fmt"
-	"math"
 	"slices"
 
 	"korvel.example/korvel/mls/ciphersuite"
+	"korvel.example/korvel/mls/wire"
 )
 
+// secretTree is an immutable secret tree (RFC 9420 section 9), or a subtree of one.
+// It holds only unconsumed secrets, in their stored encoding: a process has one
+// tree for each group and retained epoch, and linked nodes would take three times
+// the memory. See journal/mls-memory.md.
+type secretTree struct {
+	encoding []byte
+	// children replaces an encoding that has outgrown maxSecretPageSize.
+	children *[2]secretTree
+}
+
+// maxSecretPageSize bounds the bytes that the update of one leaf copies.
+const maxSecretPageSize = 768
+
+// The encoding of a subtree starts with one of these tags.
 const (
-	// MaxGenerationGap is how far one message may advance the ratchet of its sender.
-	MaxGenerationGap = 1 << 14
-	// MaxRetainedKeys is the number of skipped or unacknowledged message keys that
-	// one ratchet keeps. The oldest are deleted first.
-	MaxRetainedKeys = 1 << 10
+	// secretTagConsumed is followed by an empty vector.
+	secretTagConsumed = iota
+	// secretTagUnexpanded is followed by a vector with the secret of the node.
+	secretTagUnexpanded
+	// secretTagRatchets is followed by a vector with the ratchets of a leaf.
+	secretTagRatchets
+	// secretTagParent is followed by the encodings of both children.
+	secretTagParent
 )
 
 var childSecretContexts = [2][]byte{[]byte("left"), []byte("right")}
 
-// secretNode is an immutable node of a secret tree (RFC 9420 section 9). It has a
-// secret until it is expanded, and then has children or, as a leaf, ratchets.
-// A nil *secretNode has been consumed.
+// secretNode is one decoded node. A parent has no content.
 type secretNode struct {
-	secret   []byte
-	children [2]*secretNode
-	ratchets *[ratchetKindCount]ratchet
+	tag     uint8
+	content []byte
+}
+
+func (n secretNode) appendTo(dst []byte) []byte {
+	return wire.AppendVector(append(dst, n.tag), n.content)
+}
+
+func readSecretNode(d *decoder) (n secretNode) {
+	if n.tag = d.readUint8(); n.tag != secretTagParent {
+		n.content = d.readVector()
+	}
+	return n
+}
+
+// measureSubtree returns the size of the subtree at the start of encoding.
+func measureSubtree(encoding []byte) int {
+	d := decoder{input: encoding}
+	for pendingCount := 1; pendingCount > 0; pendingCount-- {
+		if readSecretNode(&d).tag == secretTagParent {
+			pendingCount += 2
+		}
+	}
+	return len(encoding) - len(d.input)
+}
+
+func newSecretTree(rootSecret []byte) *secretTree {
+	return &secretTree{encoding: secretNode{secretTagUnexpanded, rootSecret}.appendTo(make([]byte, 0, len(rootSecret)+3))}
 }
 
 // updateLeaf returns the tree in which the result of update replaces leaf. The
 // secrets above leaf are expanded and absent from the result.
-func (n *secretNode) updateLeaf(suite *ciphersuite.Suite, level int, leaf LeafIndex, update func(*secretNode) (*secretNode, error)) (_ *secretNode, err error) {
-	if n == nil {
+func (t secretTree) updateLeaf(suite *ciphersuite.Suite, level int, leaf LeafIndex, update func(secretNode) (secretNode, error)) (_ secretTree, err error) {
+	if len(t.encoding) > maxSecretPageSize && t.encoding[0] == secretTagParent {
+		middle := 1 + measureSubtree(t.encoding[1:])
+		// Without the copies, each child would keep the other's consumed secrets in memory.
+		t.children = &[2]secretTree{{encoding: bytes.Clone(t.encoding[1:middle])}, {encoding: bytes.Clone(t.encoding[middle:])}}
+	}
+	if t.children == nil {
+		t.encoding, err = updateEncodedLeaf(suite, t.encoding, level, leaf, update)
+		return secretTree{encoding: t.encoding}, err
+	}
+	children, side := *t.children, leaf.side(level)
+	children[side], err = children[side].updateLeaf(suite, level-1, leaf, update)
+	return secretTree{children: &children}, err
+}
+
+func updateEncodedLeaf(suite *ciphersuite.Suite, encoding []byte, level int, leaf LeafIndex, update func(secretNode) (secretNode, error)) ([]byte, error) {
+	offset := 0
+	for ; encoding[offset] == secretTagParent; level-- {
+		if offset++; leaf.side(level) == rightSide {
+			offset += measureSubtree(encoding[offset:])
+		}
+	}
+	d := decoder{input: encoding[offset:]}
+	node := readSecretNode(&d)
+	if node.tag == secretTagConsumed {
 		return nil, fmt.Errorf("%w: secret of leaf %d", ErrKeyConsumed, leaf)
 	}
-	if level == 0 {
-		return update(n)
-	}
-	next := &secretNode{children: n.children}
-	if n.secret != nil {
-		for side, context := range childSecretContexts {
-			next.children[side] = &secretNode{secret: suite.ExpandWithLabel(n.secret, "tree", context, suite.HashSize())}
+	// result lacks node, whose position is offset. Each level adds a sibling of node.
+	size, scratch := suite.HashSize(), make([]byte, 0, 128)
+	result := append(append(make([]byte, 0, len(encoding)+(level+1)*(size+4)+12), encoding[:offset]...), d.input...)
+	for ; level > 0; level-- {
+		side := leaf.side(level)
+		sibling := secretNode{secretTagUnexpanded, suite.ExpandWithLabel(node.content, "tree", childSecretContexts[1-side], size)}
+		node.content = suite.ExpandWithLabel(node.content, "tree", childSecretContexts[side], size)
+		scratch = sibling.appendTo(append(scratch[:0], secretTagParent))
+		if result = slices.Insert(result, offset, scratch...); side == rightSide {
+			offset += len(scratch)
+		} else {
+			offset++
 		}
 	}
-	side := leaf.side(level)
-	next.children[side], err = next.children[side].updateLeaf(suite, level-1, leaf, update)
-	return next, err
+	node, err := update(node)
+	return slices.Insert(result, offset, node.appendTo(scratch[:0])...), err
 }
 
-type ratchetKind int
-
-const (
-	applicationRatchet ratchetKind = iota
-	handshakeRatchet
-	ratchetKindCount
-)
-
-var ratchetLabels = [ratchetKindCount]string{"application", "handshake"}
-
-func selectRatchetKind(isHandshake bool) ratchetKind {
-	if isHandshake {
-		return handshakeRatchet
-	}
-	return applicationRatchet
-}
-
-// updateRatchet returns the tree in which update has modified one ratchet of leaf.
-func (n *secretNode) updateRatchet(suite *ciphersuite.Suite, depth int, leaf LeafIndex, contentType ContentType, update func(*ratchet) error) (*secretNode, error) {
-	return n.updateLeaf(suite, depth, leaf, func(n *secretNode) (*secretNode, error) {
-		var ratchets [ratchetKindCount]ratchet
-		if n.ratchets != nil {
-			ratchets = *n.ratchets
+// updateRatchet returns the tree in which update has replaced one ratchet of leaf.
+func (t secretTree) updateRatchet(suite *ciphersuite.Suite, depth int, leaf LeafIndex, contentType ContentType, update func(*ratchet) error) (*secretTree, error) {
+	next, err := t.updateLeaf(suite, depth, leaf, func(node secretNode) (secretNode, error) {
+		var ratchets leafRatchets
+		if node.tag == secretTagRatchets {
+			ratchets = readLeafRatchets(&decoder{input: node.content})
 		} else {
 			for kind, label := range ratchetLabels {
-				ratchets[kind].secret = suite.DeriveSecret(n.secret, label)
+				ratchets[kind].secret = suite.DeriveSecret(node.content, label)
 			}
 		}
-		return &secretNode{ratchets: &ratchets}, update(&ratchets[selectRatchetKind(contentType != ContentApplication)])
+		err := update(&ratchets[selectRatchetKind(contentType != ContentApplication)])
+		return ratchets.encodeNode(), err
 	})
-}
-
-// RetainedKey is the AEAD key and nonce of one generation of a ratchet.
-type RetainedKey struct {
-	Generation uint32
-	Key, Nonce []byte
-}
-
-// ratchet is a sender ratchet. The backing array of retained is shared between
-// copies, so methods replace the slice instead of modifying it.
-type ratchet struct {
-	generation uint32
-	secret     []byte
-	retained   []RetainedKey
-}
-
-func (r *ratchet) advance(suite *ciphersuite.Suite) {
-	r.secret = suite.DeriveTreeSecret(r.secret, "secret", r.generation, suite.HashSize())
-	r.generation++
-}
-
-func (r *ratchet) deriveNextKey(suite *ciphersuite.Suite) RetainedKey {
-	key := RetainedKey{
-		Generation: r.generation,
-		Key:        suite.DeriveTreeSecret(r.secret, "key", r.generation, suite.KeySize()),
-		Nonce:      suite.DeriveTreeSecret(r.secret, "nonce", r.generation, suite.NonceSize()),
-	}
-	r.advance(suite)
-	return key
-}
-
-func (r *ratchet) retainKeys(keys ...RetainedKey) {
-	if len(keys) > 0 {
-		r.retained = slices.Concat(r.retained[max(len(r.retained)+len(keys)-MaxRetainedKeys, 0):], keys)
-	}
-}
-
-func (r *ratchet) takeRetainedKey(generation uint32) (RetainedKey, error) {
-	index := slices.IndexFunc(r.retained, func(key RetainedKey) bool { return key.Generation == generation })
-	if index < 0 {
-		return RetainedKey{}, fmt.Errorf("%w: message key of generation %d", ErrKeyConsumed, generation)
-	}
-	key := r.retained[index]
-	r.retained = slices.Concat(r.retained[:index], r.retained[index+1:])
-	return key, nil
-}
-
-// takeKey returns the key of generation and deletes it from r (RFC 9420 section 9.2).
-func (r *ratchet) takeKey(suite *ciphersuite.Suite, generation uint32) (RetainedKey, error) {
-	if generation < r.generation || len(r.secret) == 0 {
-		return r.takeRetainedKey(generation)
-	}
-	if generation-r.generation > MaxGenerationGap || generation == math.MaxUint32 {
-		return RetainedKey{}, fmt.Errorf("%w: generation %d, ratchet at %d", ErrGenerationLimit, generation, r.generation)
-	}
-	for generation-r.generation > MaxRetainedKeys {
-		r.advance(suite)
-	}
-	var skipped []RetainedKey
-	for r.generation < generation {
-		skipped = append(skipped, r.deriveNextKey(suite))
-	}
-	r.retainKeys(skipped...)
-	return r.deriveNextKey(suite), nil
+	return &next, err
 }

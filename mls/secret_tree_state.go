@@ -3,6 +3,8 @@ package mls
 import (
 	"bytes"
 	"fmt"
+	"maps"
+	"slices"
 
 	"korvel.example/korvel/mls/ciphersuite"
 	"korvel.example/korvel/mls/wire"
@@ -30,67 +32,85 @@ type SecretTreeState struct {
 	Ratchets []RatchetState
 }
 
-func (n *secretNode) exportState(depth int) (state SecretTreeState) {
-	n.collectState(rootIndex(depth), &state)
+func (t secretTree) exportState(suite *ciphersuite.Suite, depth int) (state SecretTreeState) {
+	visitSecretNodes(&decoder{input: t.appendTo(nil)}, rootIndex(depth), func(index NodeIndex, node secretNode) {
+		switch node.tag {
+		case secretTagUnexpanded:
+			state.Nodes = append(state.Nodes, NodeSecret{index, node.content})
+		case secretTagRatchets:
+			for kind, r := range readLeafRatchets(&decoder{input: node.content}) {
+				entry := RatchetState{Leaf: index.firstLeaf(), Handshake: ratchetKind(kind) == handshakeRatchet, Generation: r.generation, NextSecret: r.secret}
+				for encoding := range slices.Chunk(r.retained, computeRetainedKeySize(suite)) {
+					entry.Retained = append(entry.Retained, decodeRetainedKey(suite, encoding))
+				}
+				if len(r.secret) > 0 {
+					state.Ratchets = append(state.Ratchets, entry)
+				}
+			}
+		}
+	})
 	return state
 }
 
-func (n *secretNode) collectState(index NodeIndex, state *SecretTreeState) {
-	switch {
-	case n == nil:
-	case n.secret != nil:
-		state.Nodes = append(state.Nodes, NodeSecret{index, n.secret})
-	case n.ratchets != nil:
-		for kind, r := range n.ratchets {
-			state.Ratchets = append(state.Ratchets, RatchetState{index.firstLeaf(), ratchetKind(kind) == handshakeRatchet, r.generation, r.secret, r.retained})
-		}
-	default:
-		for side, child := range n.children {
-			child.collectState(index.child(side), state)
-		}
+// visitSecretNodes reads the subtree at index and visits the nodes that have no children.
+func visitSecretNodes(d *decoder, index NodeIndex, visit func(NodeIndex, secretNode)) {
+	if node := readSecretNode(d); node.tag != secretTagParent || index.level() == 0 {
+		visit(index, node)
+	} else {
+		visitSecretNodes(d, index.child(leftSide), visit)
+		visitSecretNodes(d, index.child(rightSide), visit)
 	}
 }
 
-// buildTree is the inverse of exportState. It rejects overlapping entries.
-func (s SecretTreeState) buildTree(suite *ciphersuite.Suite, depth int) (root *secretNode, _ error) {
+// buildTree is the inverse of exportState.
+func (s SecretTreeState) buildTree(suite *ciphersuite.Suite, depth int) (*secretTree, error) {
+	nodes, err := s.encodeRatchets(suite)
+	if err != nil {
+		return nil, err
+	}
+	remainingCount := len(nodes) + len(s.Nodes)
 	for _, entry := range s.Nodes {
-		n := insertSecretNode(&root, depth, entry.Node)
-		if n == nil || n.children != [2]*secretNode{} || len(entry.Secret) != suite.HashSize() {
-			return nil, fmt.Errorf("%w: secret tree node %d is out of range, overlaps another or has the wrong size", ErrMalformed, entry.Node)
-		}
-		n.secret = entry.Secret
+		nodes[entry.Node] = secretNode{secretTagUnexpanded, entry.Secret}
 	}
-	for _, entry := range s.Ratchets {
-		n := insertSecretNode(&root, depth, entry.Leaf.ancestor(0))
-		if n == nil || entry.Leaf >= 1<<depth {
-			return nil, fmt.Errorf("%w: ratchet of leaf %d is out of range or overlaps a node secret", ErrMalformed, entry.Leaf)
+	var appendSubtree func(dst []byte, index NodeIndex, sortedDescendants []NodeIndex) []byte
+	appendSubtree = func(dst []byte, index NodeIndex, sortedDescendants []NodeIndex) []byte {
+		middle, found := slices.BinarySearch(sortedDescendants, index)
+		if found {
+			remainingCount--
+			return nodes[index].appendTo(dst)
 		}
-		if n.ratchets == nil {
-			n.ratchets = new([ratchetKindCount]ratchet)
+		if len(sortedDescendants) == 0 || index.level() == 0 {
+			return secretNode{tag: secretTagConsumed}.appendTo(dst)
 		}
-		n.ratchets[selectRatchetKind(entry.Handshake)] = ratchet{entry.Generation, entry.NextSecret, entry.Retained}
+		dst = appendSubtree(append(dst, secretTagParent), index.child(leftSide), sortedDescendants[:middle])
+		return appendSubtree(dst, index.child(rightSide), sortedDescendants[middle:])
 	}
-	return root, nil
+	encoding := appendSubtree(nil, rootIndex(depth), slices.Sorted(maps.Keys(nodes)))
+	if remainingCount > 0 {
+		return nil, fmt.Errorf("%w: %d secret tree nodes are out of range or overlap another", ErrMalformed, remainingCount)
+	}
+	return parse("secret tree", encoding, func(d *decoder) *secretTree { return readSecretTree(d, suite, depth) })
 }
 
-// insertSecretNode creates the path to index in a tree under construction. It
-// returns nil if index is outside the tree or a node on the path has a secret.
-func insertSecretNode(link **secretNode, depth int, index NodeIndex) *secretNode {
-	if index > 2*rootIndex(depth) {
-		return nil
+// encodeRatchets returns the node of each leaf that has a ratchet.
+func (s SecretTreeState) encodeRatchets(suite *ciphersuite.Suite) (map[NodeIndex]secretNode, error) {
+	nodes, leaves := map[NodeIndex]secretNode{}, map[LeafIndex]leafRatchets{}
+	for _, entry := range s.Ratchets {
+		ratchets := leaves[entry.Leaf]
+		r := &ratchets[selectRatchetKind(entry.Handshake)]
+		if entry.Leaf >= MaxLeafCount || r.secret != nil || len(entry.NextSecret) != suite.HashSize() {
+			return nil, fmt.Errorf("%w: ratchet of leaf %d is out of range, is repeated or has a secret of the wrong size", ErrMalformed, entry.Leaf)
+		}
+		r.generation, r.secret = entry.Generation, entry.NextSecret
+		for _, key := range entry.Retained {
+			if len(key.Key) != suite.KeySize() || len(key.Nonce) != suite.NonceSize() {
+				return nil, fmt.Errorf("%w: key or nonce of leaf %d, generation %d has the wrong size", ErrMalformed, entry.Leaf, key.Generation)
+			}
+			r.retained = key.appendTo(r.retained)
+		}
+		leaves[entry.Leaf], nodes[entry.Leaf.ancestor(0)] = ratchets, ratchets.encodeNode()
 	}
-	for level := depth; ; level-- {
-		if *link == nil {
-			*link = &secretNode{}
-		}
-		if (*link).secret != nil {
-			return nil
-		}
-		if level == index.level() {
-			return *link
-		}
-		link = &(*link).children[index.firstLeaf().side(level)]
-	}
+	return nodes, nil
 }
 
 func appendNodeSecrets(dst []byte, entries []NodeSecret) []byte {
@@ -108,49 +128,23 @@ func readNodeSecrets(d *decoder) (entries []NodeSecret) {
 	return entries
 }
 
-// The tags of the stored, recursive encoding of a secretNode.
-const (
-	secretNodeConsumed = iota
-	secretNodeUnexpanded
-	secretNodeExpanded
-)
-
-func (n *secretNode) appendTo(dst []byte) []byte {
-	switch {
-	case n == nil:
-		return append(dst, secretNodeConsumed)
-	case n.secret != nil:
-		return wire.AppendVector(append(dst, secretNodeUnexpanded), n.secret)
-	case n.ratchets == nil:
-		return n.children[rightSide].appendTo(n.children[leftSide].appendTo(append(dst, secretNodeExpanded)))
+func (t secretTree) appendTo(dst []byte) []byte {
+	if t.children == nil {
+		return append(dst, t.encoding...)
 	}
-	dst = append(dst, secretNodeExpanded)
-	for _, r := range n.ratchets {
-		dst = wire.AppendVector(appendUint32(dst, r.generation), r.secret)
-		dst = appendList(dst, r.retained, func(key RetainedKey, dst []byte) []byte {
-			return wire.AppendVector(wire.AppendVector(appendUint32(dst, key.Generation), key.Key), key.Nonce)
-		})
-	}
-	return dst
+	return t.children[rightSide].appendTo(t.children[leftSide].appendTo(append(dst, secretTagParent)))
 }
 
-func readSecretNode(d *decoder, level int) *secretNode {
-	switch tag := d.readUint8(); {
-	case tag == secretNodeConsumed:
-		return nil
-	case tag == secretNodeUnexpanded:
-		return &secretNode{secret: d.readSecret()}
-	case tag != secretNodeExpanded:
-		d.fail(ErrMalformed, "secret tree tag %d", tag)
-		return nil
-	case level > 0:
-		return &secretNode{children: [2]*secretNode{readSecretNode(d, level-1), readSecretNode(d, level-1)}}
-	}
-	var ratchets [ratchetKindCount]ratchet
-	for kind := range ratchets {
-		r := &ratchets[kind]
-		r.generation, r.secret = d.readUint32(), d.readSecret()
-		d.readList(func() { r.retained = append(r.retained, RetainedKey{d.readUint32(), d.readSecret(), d.readSecret()}) })
-	}
-	return &secretNode{ratchets: &ratchets}
+// readSecretTree checks everything that the methods of secretTree assume.
+func readSecretTree(d *decoder, suite *ciphersuite.Suite, depth int) *secretTree {
+	start := d.input
+	visitSecretNodes(d, rootIndex(depth), func(index NodeIndex, node secretNode) {
+		isValid := node.tag == secretTagConsumed || node.tag == secretTagUnexpanded && len(node.content) == suite.HashSize()
+		if node.tag == secretTagRatchets && index.level() == 0 {
+			ratchets, err := parse("ratchets", node.content, readLeafRatchets)
+			isValid = err == nil && !slices.ContainsFunc(ratchets[:], func(r ratchet) bool { return len(r.retained)%computeRetainedKeySize(suite) != 0 })
+		}
+		d.requireField(isValid, "secret tree node")
+	})
+	return &secretTree{encoding: bytes.Clone(d.sliceConsumed(start))}
 }

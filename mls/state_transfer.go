@@ -36,17 +36,19 @@ func (s *MemberSecrets) listEpochSecrets() [secretKindCount]*[]byte {
 
 // ExportSecrets returns the unconsumed secrets of the current epoch.
 func (g *Group) ExportSecrets() *MemberSecrets {
+	suite := g.suite()
+	schedule := g.schedule.expand(suite)
 	secrets := &MemberSecrets{
 		OwnIndex:              g.ownIndex,
 		SignatureKey:          g.signatureKey.Private,
 		EncryptionKey:         g.privateKeys[0].Secret,
 		PathKeys:              slices.Clone(g.privateKeys[1:]),
 		InterimTranscriptHash: g.public.InterimTranscriptHash(),
-		SecretTree:            g.schedule.secretTree.exportState(g.Tree().depth),
-		ExporterTree:          g.schedule.exporterTree.exportState(exporterTreeDepth).Nodes,
+		SecretTree:            schedule.secretTree.exportState(suite, g.Tree().depth),
+		ExporterTree:          schedule.exporterTree.exportState(suite, exporterTreeDepth).Nodes,
 	}
 	for kind, field := range secrets.listEpochSecrets() {
-		*field = g.schedule.getSecret(secretKind(kind))
+		*field = schedule.getSecret(suite, secretKind(kind))
 	}
 	return secrets
 }
@@ -93,7 +95,7 @@ func (g *Group) importPrivateKeys(secrets *MemberSecrets) error {
 	if err != nil {
 		return err
 	}
-	if err := g.setOwnLeaf(secrets.OwnIndex, leaf, KeyPair{Private: secrets.EncryptionKey}, secrets.SignatureKey); err != nil {
+	if err := g.setOwnLeaf(secrets.OwnIndex, leaf, KeyPair{Private: secrets.EncryptionKey}, KeyPair{Private: secrets.SignatureKey}); err != nil {
 		return err
 	}
 	for _, key := range secrets.PathKeys {

@@ -144,7 +144,7 @@ func (t *Tree) Marshal() ([]byte, error) {
 
 // decodeTree decodes the content of a ratchet_tree extension without validating it.
 func decodeTree(config *Config, suite *ciphersuite.Suite, data []byte) (*Tree, error) {
-	nodes, err := parse("ratchet_tree", data, readNodeArray)
+	nodes, err := parse("ratchet_tree", data, func(d *decoder) []*treeNode { return readNodeArray(d, config.Cache) })
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +154,7 @@ func decodeTree(config *Config, suite *ciphersuite.Suite, data []byte) (*Tree, e
 	return tree, nil
 }
 
-func readNodeArray(d *decoder) (nodes []*treeNode) {
+func readNodeArray(d *decoder, cache *Cache) (nodes []*treeNode) {
 	d.readList(func() {
 		index := NodeIndex(len(nodes))
 		var node *treeNode
@@ -164,7 +164,7 @@ func readNodeArray(d *decoder) (nodes []*treeNode) {
 			if nodeType := d.readUint8(); nodeType != nodeTypeAt(index) {
 				d.fail(ErrMalformed, "node %d has type %d", index, nodeType)
 			}
-			node = readNodeContent(d, index.level())
+			node = readNodeContent(d, cache, index.level())
 		}
 		nodes = append(nodes, node)
 	})
@@ -176,11 +176,11 @@ func readNodeArray(d *decoder) (nodes []*treeNode) {
 
 // readNodeContent checks the syntax of a LeafNode or ParentNode and returns a
 // node without children that holds a copy.
-func readNodeContent(d *decoder, level int) *treeNode {
+func readNodeContent(d *decoder, cache *Cache, level int) *treeNode {
 	start := d.input
 	if level == 0 {
 		leaf := readLeafNode(d)
-		return newLeafTreeNode(leaf, d.sliceConsumed(start))
+		return newLeafTreeNode(cache, leaf, d.sliceConsumed(start))
 	}
 	readParentNode(d)
 	return &treeNode{content: slices.Clone(d.sliceConsumed(start))}

@@ -49,7 +49,7 @@ func (e *treeEditor) replacePath(index LeafIndex, leaf *LeafNode, parents *pathC
 
 func (e *treeEditor) encodeLeaf(leaf *LeafNode) *treeNode {
 	e.buffer = leaf.appendTo(e.buffer[:0])
-	return newLeafTreeNode(leaf, e.buffer)
+	return newLeafTreeNode(e.base.config.Cache, leaf, e.buffer)
 }
 
 // updateLeaf applies an Update proposal (RFC 9420 section 12.1.2).

@@ -35,8 +35,8 @@ var blankNode = &treeNode{}
 
 // newLeafTreeNode copies encoding, the encoded leaf, so that the tree does not
 // retain the message that carried it.
-func newLeafTreeNode(leaf *LeafNode, encoding []byte) *treeNode {
-	return &treeNode{content: slices.Clone(encoding), subtreeSummary: subtreeSummary{
+func newLeafTreeNode(cache *Cache, leaf *LeafNode, encoding []byte) *treeNode {
+	return &treeNode{content: cache.internLeaf(leaf, encoding), subtreeSummary: subtreeSummary{
 		memberCount:            1,
 		usedCredentials:        newCredentialSet(leaf.Credential.Type),
 		unsupportedCredentials: allCredentials &^ newCredentialSet(leaf.Capabilities.Credentials...),

@@ -86,7 +86,7 @@ func (d *subtreeDecoder) readUntrustedSubtree(level int) *treeNode {
 	case subtreeInline:
 		n := &treeNode{}
 		if content := (decoder{input: d.readVector()}); len(content.input) > 0 || level == 0 {
-			n = readNodeContent(&content, level)
+			n = readNodeContent(&content, nil, level)
 			if err := content.finish("tree node"); err != nil {
 				d.setError(err)
 			}

@@ -123,7 +123,10 @@ func derivePathSecrets(suite *ciphersuite.Suite, pathSecret []byte, stepCount in
 // appendPrivateKeys checks the key pairs against steps, which are ancestors of
 // leaf, and appends their private keys to dst.
 func (p *pathSecrets) appendPrivateKeys(dst []NodeSecret, leaf LeafIndex, steps []pathStep) ([]NodeSecret, error) {
-	dst = slices.Grow(dst, len(steps))
+	if count := len(dst) + len(steps); count > cap(dst) {
+		// Unlike slices.Grow, this leaves no spare capacity in a long-lived state.
+		dst = append(make([]NodeSecret, 0, count), dst...)
+	}
 	for i, step := range steps {
 		if !bytes.Equal(p.keyPairs[i].Public, step.publicKey) {
 			return nil, fmt.Errorf("%w: path secret of node %d", ErrKeyMismatch, leaf.ancestor(step.level))

@@ -12,7 +12,7 @@ func TestVectorsSecretTree(t *testing.T) {
 		senderData.requireField(t, "key", key)
 		senderData.requireField(t, "nonce", nonce)
 		leaves := decodeField[[][]vectorCase](v, "leaves")
-		tree, depth := &secretNode{secret: v.getBytes("encryption_secret")}, bits.Len(uint(len(leaves)-1))
+		tree, depth := newSecretTree(v.getBytes("encryption_secret")), bits.Len(uint(len(leaves)-1))
 		for leaf, generations := range leaves {
 			for _, expected := range generations {
 				for name, contentType := range map[string]ContentType{"handshake": ContentCommit, "application": ContentApplication} {
@@ -35,21 +35,20 @@ func TestVectorsKeySchedule(t *testing.T) {
 			context := GroupContext{suite, v.getBytes("group_id"), uint64(number), epoch.getBytes("tree_hash"), epoch.getBytes("confirmed_transcript_hash"), nil}
 			joinerSecret := deriveJoinerSecret(&context, initSecret, epoch.getBytes("commit_secret"))
 			memberSecret := suite.Extract(joinerSecret, epoch.getBytes("psk_secret"))
-			group := &Group{public: &PublicGroup{context: context}, schedule: deriveKeySchedule(&context, memberSecret)}
-			schedule := &group.schedule
-			initSecret = schedule.getSecret(secretInit)
+			group := &Group{public: &PublicGroup{context: &context}, schedule: deriveKeySchedule(&context, memberSecret)}
+			initSecret = group.getSecret(secretInit)
 			for name, actual := range map[string][]byte{
 				"group_context":       context.Marshal(),
 				"joiner_secret":       joinerSecret,
 				"welcome_secret":      suite.DeriveSecret(memberSecret, "welcome"),
 				"init_secret":         initSecret,
-				"sender_data_secret":  schedule.getSecret(secretSenderData),
-				"encryption_secret":   schedule.secretTree.secret,
-				"exporter_secret":     schedule.getSecret(secretExporter),
+				"sender_data_secret":  group.getSecret(secretSenderData),
+				"encryption_secret":   group.schedule.getSecretTree(suite).exportState(suite, 0).Nodes[0].Secret,
+				"exporter_secret":     group.getSecret(secretExporter),
 				"epoch_authenticator": group.EpochAuthenticator(),
-				"external_secret":     schedule.getSecret(secretExternal),
-				"confirmation_key":    schedule.getSecret(secretConfirmation),
-				"membership_key":      schedule.getSecret(secretMembership),
+				"external_secret":     group.getSecret(secretExternal),
+				"confirmation_key":    group.getSecret(secretConfirmation),
+				"membership_key":      group.getSecret(secretMembership),
 				"resumption_psk":      group.ResumptionPSK(),
 				"external_pub":        group.deriveExternalKey().Public,
 			} {
@@ -95,12 +94,12 @@ func newProtectionGroup(v vectorCase) *Group {
 	suite := v.getSuite()
 	context := GroupContext{suite, v.getBytes("group_id"), decodeField[uint64](v, "epoch"), v.getBytes("tree_hash"), v.getBytes("confirmed_transcript_hash"), nil}
 	group := &Group{
-		config: &defaultConfig, public: &PublicGroup{context: context, tree: &Tree{depth: 1}}, ownIndex: 1,
-		signatureKey: KeyPair{Private: v.getBytes("signature_priv")}, schedule: newKeySchedule(suite, suite.RandomSecret()),
+		config: &defaultConfig, public: &PublicGroup{context: &context, tree: &Tree{depth: 1}}, ownIndex: 1,
+		signatureKey: KeyPair{Private: v.getBytes("signature_priv")}, schedule: (&keySchedule{secrets: suite.RandomSecret()}).expand(suite),
 	}
-	copy(group.schedule.getSecret(secretSenderData), v.getBytes("sender_data_secret"))
-	copy(group.schedule.getSecret(secretMembership), v.getBytes("membership_key"))
-	group.schedule.secretTree.secret = v.getBytes("encryption_secret")
+	copy(group.getSecret(secretSenderData), v.getBytes("sender_data_secret"))
+	copy(group.getSecret(secretMembership), v.getBytes("membership_key"))
+	group.schedule.secretTree = newSecretTree(v.getBytes("encryption_secret"))
 	return group
 }
 

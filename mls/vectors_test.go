@@ -140,7 +140,7 @@ func TestVectorsMessages(t *testing.T) {
 
 func TestVectorsWelcome(t *testing.T) {
 	runVectors(t, "welcome.json", func(t *testing.T, v vectorCase) {
-		opened := requireValue(OpenWelcome(v.getMessage("welcome").Welcome, v.getMessage("key_package").KeyPackage.Ref(), v.getBytes("init_priv"), nil))
+		opened := requireValue(OpenWelcome(v.getMessage("welcome").Welcome, v.getMessage("key_package").KeyPackage.Ref(), KeyPair{Private: v.getBytes("init_priv")}, nil))
 		info := opened.GroupInfo
 		requireNoError(t, v.getSuite().VerifyWithLabel(v.getBytes("signer_pub"), "GroupInfoTBS", info.marshalTBS(), info.Signature))
 		schedule := deriveKeySchedule(&info.Context, opened.memberSecret)
@@ -167,12 +167,12 @@ func checkPassiveClient(t *testing.T, v vectorCase) {
 	}
 	keyPackage := v.getMessage("key_package").KeyPackage
 	requireEqualBytes(t, "init_key", requireValue(v.getSuite().DerivePublicKey(v.getBytes("init_priv"))), keyPackage.InitKey)
-	opened := requireValue(OpenWelcome(v.getMessage("welcome").Welcome, keyPackage.Ref(), v.getBytes("init_priv"), lookup))
+	opened := requireValue(OpenWelcome(v.getMessage("welcome").Welcome, keyPackage.Ref(), KeyPair{Private: v.getBytes("init_priv")}, lookup))
 	var tree *Tree
 	if data := v.getBytes("ratchet_tree"); data != nil {
 		tree = requireValue(ParseTree(nil, &opened.GroupInfo.Context, data))
 	}
-	group, err := opened.Join(nil, tree, KeyPair{Private: v.getBytes("encryption_priv")}, v.getBytes("signature_priv"))
+	group, err := opened.Join(nil, tree, KeyPair{Private: v.getBytes("encryption_priv")}, KeyPair{Private: v.getBytes("signature_priv")})
 	requireNoError(t, err)
 	requireEqualBytes(t, "own leaf", requireValue(group.OwnLeaf()).Marshal(), keyPackage.Leaf.Marshal())
 	v.requireField(t, "initial_epoch_authenticator", group.EpochAuthenticator())

@@ -74,7 +74,7 @@ func TestVectorsTreeValidation(t *testing.T) {
 // newTreeKEMMembers returns members in the epoch before that of the vector.
 func newTreeKEMMembers(t *testing.T, v vectorCase) map[LeafIndex]*Group {
 	suite, tree := v.getSuite(), v.getTree("ratchet_tree")
-	public := &PublicGroup{config: &defaultConfig, tree: tree, context: GroupContext{
+	public := &PublicGroup{config: &defaultConfig, tree: tree, context: &GroupContext{
 		suite, v.getBytes("group_id"), decodeField[uint64](v, "epoch") - 1, tree.Hash(), v.getBytes("confirmed_transcript_hash"), nil,
 	}}
 	members := map[LeafIndex]*Group{}
@@ -118,7 +118,7 @@ func checkUpdatePath(t *testing.T, members map[LeafIndex]*Group, sender *Group, 
 			continue
 		}
 		publicKeys := requireValue(member.Tree().readPathKeys(index))
-		pathSecret := requireValue(stage.decryptPathSecret(path, stage.findCommonStep(index), &stage.next.context, member.privateKeys, &publicKeys))
+		pathSecret := requireValue(stage.decryptPathSecret(path, stage.findCommonStep(index), stage.next.context, member.privateKeys, &publicKeys))
 		requireEqualBytes(t, "path secret", pathSecret, getPathSecret(index))
 		actual := requireValue(member.newSuccessor(stage.commitOutcome).decryptUpdatePath(member.public, path, stage.commitOutcome, nil))
 		requireEqualBytes(t, "commit secret", actual, commitSecret)

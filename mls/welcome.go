@@ -115,15 +115,15 @@ type OpenedWelcome struct {
 	pathSecret, memberSecret []byte
 }
 
-// OpenWelcome decrypts welcome with the private init key of a KeyPackage. The
+// OpenWelcome decrypts welcome with the init key of a KeyPackage. The
 // GroupInfo of the result tells the caller which ratchet tree it needs to join.
-func OpenWelcome(welcome *Welcome, keyPackageRef, initKey []byte, psks PSKLookup) (*OpenedWelcome, error) {
+func OpenWelcome(welcome *Welcome, keyPackageRef []byte, initKey KeyPair, psks PSKLookup) (*OpenedWelcome, error) {
 	welcome, found := welcome.SelectRecipient(keyPackageRef)
 	if !found {
 		return nil, fmt.Errorf("%w: KeyPackageRef %x", ErrNotRecipient, keyPackageRef)
 	}
 	suite := welcome.Suite
-	plaintext, err := suite.DecryptWithLabel(KeyPair{Private: initKey}, "Welcome", welcome.EncryptedGroupInfo, welcome.Secrets[0].Ciphertext)
+	plaintext, err := suite.DecryptWithLabel(initKey, "Welcome", welcome.EncryptedGroupInfo, welcome.Secrets[0].Ciphertext)
 	if err != nil {
 		return nil, fmt.Errorf("%w: group secrets: %w", ErrDecrypt, err)
 	}
@@ -166,9 +166,8 @@ func (o *OpenedWelcome) checkContext(suite *ciphersuite.Suite) error {
 }
 
 // Join verifies the GroupInfo and returns the state of the member whose leaf has
-// encryptionKey. signatureKey is that leaf's private signature key. For tree, see
-// [NewPublicGroup].
-func (o *OpenedWelcome) Join(config *Config, tree *Tree, encryptionKey KeyPair, signatureKey []byte) (*Group, error) {
+// encryptionKey and signatureKey. For tree, see [NewPublicGroup].
+func (o *OpenedWelcome) Join(config *Config, tree *Tree, encryptionKey, signatureKey KeyPair) (*Group, error) {
 	public, err := NewPublicGroup(config, o.GroupInfo, tree)
 	if err != nil {
 		return nil, err

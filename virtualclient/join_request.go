@@ -33,12 +33,12 @@ func (r *JoinRequest) Join(welcome *mls.Welcome) (*Transition, *Transfer, error)
 	if err := checkInnerSuite(welcome.Suite); err != nil {
 		return nil, nil, err
 	}
-	opened, err := mls.OpenWelcome(welcome, r.KeyPackage.Ref(), r.secrets.InitKey, nil)
+	opened, err := mls.OpenWelcome(welcome, r.KeyPackage.Ref(), mls.KeyPair{Private: r.secrets.InitKey}, nil)
 	if err != nil {
 		return nil, nil, err
 	}
 	encryptionKey := mls.KeyPair{Private: r.secrets.EncryptionKey, Public: r.KeyPackage.Leaf.EncryptionKey}
-	group, err := opened.Join(innerConfig, nil, encryptionKey, r.secrets.SignatureKey)
+	group, err := opened.Join(innerConfig, nil, encryptionKey, mls.KeyPair{Private: r.secrets.SignatureKey})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
@@ -29,6 +30,8 @@ type keyPackageMaterial struct {
 	index      uint32
 	extensions mls.Extensions
 	seed       []byte
+	// derivedKeys saves each further join by a last-resort KeyPackage two scalar multiplications.
+	derivedKeys atomic.Pointer[[2]mls.KeyPair]
 }
 
 func newKeyPackageMaterial(suite *ciphersuite.Suite, operation *Operation, operationSecret []byte, index uint32) *keyPackageMaterial {
@@ -39,6 +42,9 @@ func newKeyPackageMaterial(suite *ciphersuite.Suite, operation *Operation, opera
 }
 
 func (m *keyPackageMaterial) deriveKeys() (initKey, encryptionKey mls.KeyPair) {
+	if keys := m.derivedKeys.Load(); keys != nil {
+		return keys[0], keys[1]
+	}
 	keys := m.suite.DeriveKeyPairs([][]byte{m.suite.DeriveSecret(m.seed, "Init Key"), m.suite.DeriveSecret(m.seed, "Encryption Key")})
 	return keys[0], keys[1]
 }
@@ -191,7 +197,8 @@ func (k *Keyring) OpenWelcome(welcome *mls.Welcome) (*OpenedWelcome, error) {
 			continue
 		}
 		initKey, encryptionKey := material.deriveKeys()
-		opened, err := mls.OpenWelcome(welcome, []byte(material.ref), initKey.Private, nil)
+		material.derivedKeys.Store(&[2]mls.KeyPair{initKey, encryptionKey})
+		opened, err := mls.OpenWelcome(welcome, []byte(material.ref), initKey, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -202,7 +209,7 @@ func (k *Keyring) OpenWelcome(welcome *mls.Welcome) (*OpenedWelcome, error) {
 
 // Join enters the group. A nil tree selects the GroupInfo's ratchet_tree extension.
 func (w *OpenedWelcome) Join(tree *mls.Tree) (*Joined, error) {
-	group, err := w.opened.Join(w.config, tree, w.encryptionKey, w.epoch.signingKey.Private)
+	group, err := w.opened.Join(w.config, tree, w.encryptionKey, w.epoch.signingKey)
 	if err != nil {
 		return nil, err
 	}

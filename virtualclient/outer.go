@@ -90,7 +90,7 @@ func (k *Keyring) JoinCreatedGroup(public *mls.PublicGroup) (*Joined, error) {
 	if err != nil {
 		return nil, err
 	}
-	group, err := public.JoinFromCreation(mls.LeafSecrets{EncryptionKey: encryptionKey, SignatureKey: info.epoch.signingKey.Private}, epochSecret)
+	group, err := public.JoinFromCreation(mls.LeafSecrets{EncryptionKey: encryptionKey, SignatureKey: info.epoch.signingKey}, epochSecret)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +107,7 @@ func (info derivationInfo) deriveLeafSecrets(context *mls.GroupContext) (*mls.Le
 	target := importSecret(suite, secret, "vc target operation", wire.AppendVector(appendSuite(nil, suite), context.GroupID))
 	return &mls.LeafSecrets{
 		EncryptionKey: suite.DeriveKeyPair(suite.DeriveSecret(target, "Encryption Key")),
-		SignatureKey:  info.epoch.signingKey.Private,
+		SignatureKey:  info.epoch.signingKey,
 		PathSecret:    suite.DeriveSecret(target, "Path Generation"),
 		InitSecret:    info.initSecret,
 	}, nil

@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/sha512"
+	"encoding"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -61,22 +62,48 @@ func (s *Suite) appendMAC(dst, key []byte, parts ...[]byte) []byte {
 	return append(dst, mac.Sum(nil)...)
 }
 
-// appendHMACSHA256 is RFC 2104 for a key of at most one block. Unlike
-// crypto/hmac it does not allocate; see journal/hpke.md.
+// appendHMACSHA256 is RFC 2104 for a key of at most one block. Unlike crypto/hmac
+// it does not allocate, and it hashes a short input in one call; see journal/hpke.md.
 func appendHMACSHA256(dst, key []byte, parts [][]byte) []byte {
 	const innerPad, outerPad = 0x3636363636363636, 0x5c5c5c5c5c5c5c5c
-	var buffer [sha256.BlockSize + sha256.Size]byte
+	var buffer [4 * sha256.BlockSize]byte
 	block := buffer[:sha256.BlockSize]
 	copy(block, key)
 	xorWords(block, innerPad)
-	inner := sha256.New()
-	inner.Write(block)
-	for _, part := range parts {
-		inner.Write(part)
+	input := block
+	for ; len(parts) > 0 && len(input)+len(parts[0])+minPaddingSize <= len(buffer); parts = parts[1:] {
+		input = append(input, parts[0]...)
+	}
+	if len(parts) == 0 {
+		input = appendPaddedSHA256(block, input)
+	} else {
+		inner := sha256.New()
+		inner.Write(input)
+		for _, part := range parts {
+			inner.Write(part)
+		}
+		input = inner.Sum(block)
 	}
 	xorWords(block, innerPad^outerPad)
-	tag := sha256.Sum256(inner.Sum(block))
-	return append(dst, tag[:]...)
+	return appendPaddedSHA256(dst, input)
+}
+
+// minPaddingSize counts the end marker and the length of FIPS 180-4 section 5.1.1.
+const minPaddingSize = 9
+
+// appendPaddedSHA256 appends the digest of input, whose spare capacity must hold
+// the padding. The digest is the hash state after the padded input, which
+// crypto/sha256 encodes after a four-byte identifier. hash.Hash documents that
+// such encodings stay readable, and the test vectors would detect a change.
+func appendPaddedSHA256(dst, input []byte) []byte {
+	padded := input[:(len(input)+minPaddingSize+sha256.BlockSize-1)&^(sha256.BlockSize-1)]
+	clear(padded[len(input):])
+	padded[len(input)] = 0x80
+	binary.BigEndian.PutUint64(padded[len(padded)-8:], 8*uint64(len(input)))
+	hash := sha256.New()
+	hash.Write(padded)
+	state, _ := hash.(encoding.BinaryAppender).AppendBinary(make([]byte, 0, 2*sha256.BlockSize)) // Never fails.
+	return append(dst, state[4:][:sha256.Size]...)
 }
 
 func xorWords(block []byte, mask uint64) {
@@ -112,8 +139,13 @@ func (s *Suite) expandInto(out, secret, info []byte) []byte {
 // ExpandWithLabel is defined in RFC 9420 section 8. It adds the "MLS 1.0 "
 // prefix to label and panics if length exceeds MaxExpandLength.
 func (s *Suite) ExpandWithLabel(secret []byte, label string, context []byte, length int) []byte {
-	info := binary.BigEndian.AppendUint16(make([]byte, 0, scratchSize), uint16(length))
-	return s.Expand(secret, appendLabeledContent(info, label, context), length)
+	// This function is inlined, so a result that does not escape is not allocated.
+	return s.expandWithLabelInto(make([]byte, length), secret, label, context)
+}
+
+func (s *Suite) expandWithLabelInto(out, secret []byte, label string, context []byte) []byte {
+	info := binary.BigEndian.AppendUint16(make([]byte, 0, scratchSize), uint16(len(out)))
+	return s.expandInto(out, secret, appendLabeledContent(info, label, context))
 }
 
 // DeriveSecret is defined in RFC 9420 section 8.

@@ -95,9 +95,9 @@ func (m *Member) BuildRemove() *mls.Proposal { return mls.NewRemoveProposal(m.Gr
 
 // AcceptWelcome joins with the KeyPackage of the last BuildAdd.
 func (m *Member) AcceptWelcome(join *korvelv1.GetJoinResponse) {
-	opened := Must(mls.OpenWelcome(Must(mls.ParseMessage(join.Message)).Welcome, m.keyPackage.Ref(), m.joinSecrets.InitKey, nil))
+	opened := Must(mls.OpenWelcome(Must(mls.ParseMessage(join.Message)).Welcome, m.keyPackage.Ref(), mls.KeyPair{Private: m.joinSecrets.InitKey}, nil))
 	key := mls.KeyPair{Private: m.joinSecrets.EncryptionKey, Public: m.keyPackage.Leaf.EncryptionKey}
-	m.Group = Must(opened.Join(nil, Must(mls.ParseTree(nil, &opened.GroupInfo.Context, join.Tree)), key, m.joinSecrets.SignatureKey))
+	m.Group = Must(opened.Join(nil, Must(mls.ParseTree(nil, &opened.GroupInfo.Context, join.Tree)), key, mls.KeyPair{Private: m.joinSecrets.SignatureKey}))
 	m.Cursor, m.Proposals = join.Sequence, nil
 }
 

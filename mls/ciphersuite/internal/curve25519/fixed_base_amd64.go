@@ -4,6 +4,7 @@ package curve25519
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 
 	"filippo.io/edwards25519"
@@ -36,41 +37,50 @@ var twiceD = func() (v vector) {
 	return v
 }()
 
-// loadBaseTable builds the 120 KiB table on first use.
-var loadBaseTable = sync.OnceValue(func() *[windowCount]tableWindow {
-	table, windowBase := new([windowCount]tableWindow), edwards25519.NewGeneratorPoint()
-	for window := range table {
+// pointTable holds the multiples of one point in 120 KiB.
+type pointTable [windowCount]tableWindow
+
+var loadBaseTable = sync.OnceValue(func() *pointTable { return buildPointTable(edwards25519.NewGeneratorPoint()) })
+
+func buildPointTable(point *edwards25519.Point) *pointTable {
+	multiples, inverses := make([]edwards25519.Point, windowCount*digitCount), make([]fraction, windowCount*digitCount)
+	for window := range slices.Chunk(multiples, digitCount) {
 		multiple := edwards25519.NewIdentityPoint()
-		for firstDigit := 0; firstDigit < digitCount; firstDigit += laneCount {
-			var points pointVector
-			for lane := range laneCount {
-				points.setLane(lane, multiple)
-				multiple.Add(multiple, windowBase)
-			}
-			table[window].storePoints(firstDigit, &points)
+		for digit := range window {
+			window[digit].Set(multiple)
+			multiple.Add(multiple, point)
 		}
-		windowBase = multiple
+		point = multiple
+	}
+	for i := range multiples {
+		_, _, z, _ := multiples[i].ExtendedCoordinates()
+		inverses[i] = fraction{*new(field.Element).One(), *z}
+	}
+	divideFractions(inverses)
+	table := new(pointTable)
+	for i := 0; i < len(multiples); i += laneCount {
+		table[i/digitCount].storePoints(i%digitCount, multiples[i:], inverses[i:])
 	}
 	return table
-})
+}
 
-func (w *tableWindow) storePoints(firstDigit int, points *pointVector) {
-	inverse := points.z
-	inverse.invert()
-	for coordinate, term := range points.computeAddend() {
+// storePoints stores laneCount points. The numerators of inverses hold 1 / z.
+func (w *tableWindow) storePoints(firstDigit int, points []edwards25519.Point, inverses []fraction) {
+	var p pointVector
+	var inverse vector
+	for lane := range laneCount {
+		x, y, _, t := points[lane].ExtendedCoordinates()
+		p.x.setLane(lane, x.Bytes())
+		p.y.setLane(lane, y.Bytes())
+		p.t.setLane(lane, t.Bytes())
+		inverse.setLane(lane, inverses[lane].numerator.Bytes())
+	}
+	for coordinate, term := range p.computeAddend() {
 		multiplyVectors(&term, &term, &inverse)
 		for limb := range term {
 			copy(w[coordinate][limb][firstDigit:], term[limb][:laneCount])
 		}
 	}
-}
-
-func (p *pointVector) setLane(lane int, point *edwards25519.Point) {
-	x, y, z, t := point.ExtendedCoordinates()
-	p.x.setLane(lane, x.Bytes())
-	p.y.setLane(lane, y.Bytes())
-	p.z.setLane(lane, z.Bytes())
-	p.t.setLane(lane, t.Bytes())
 }
 
 // computeAddend returns the addend of p, multiplied by p.z.

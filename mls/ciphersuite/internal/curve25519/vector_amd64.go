@@ -59,35 +59,42 @@ func (v *vector) getLane(lane int) (element field.Element) {
 	return element
 }
 
-// invert raises each lane to p - 2 = (2^250 - 1) * 2^5 + 11. Zero stays zero.
-func (v *vector) invert() {
-	// extend returns x^(2^count) * y. The variable onesN holds v^(2^N - 1).
-	extend := func(x *vector, count int, y *vector) (result vector) {
-		squareVector(&result, x, count)
-		multiplyVectors(&result, &result, y)
-		return result
+// fraction is a field element whose division is deferred.
+type fraction struct{ numerator, denominator field.Element }
+
+// appendFractions appends the fractions in the first count lanes.
+func appendFractions(dst []fraction, numerators, denominators *vector, count int) []fraction {
+	for lane := range count {
+		dst = append(dst, fraction{numerators.getLane(lane), denominators.getLane(lane)})
 	}
-	power9 := extend(v, 3, v)
-	power11 := extend(v, 1, &power9)
-	ones5 := extend(&power11, 1, &power9)
-	ones10 := extend(&ones5, 5, &ones5)
-	ones20 := extend(&ones10, 10, &ones10)
-	ones40 := extend(&ones20, 20, &ones20)
-	ones50 := extend(&ones40, 10, &ones10)
-	ones100 := extend(&ones50, 50, &ones50)
-	ones200 := extend(&ones100, 100, &ones100)
-	ones250 := extend(&ones200, 50, &ones50)
-	*v = extend(&ones250, 5, &power11)
+	return dst
 }
 
-// encodeQuotients writes the canonical encoding of numerator / denominator in
-// lane i to out[i]. It overwrites denominator.
-func encodeQuotients(out [][]byte, numerator, denominator *vector) {
-	denominator.invert()
-	multiplyVectors(denominator, denominator, numerator)
-	for lane := range out {
-		quotient := denominator.getLane(lane)
-		copy(out[lane], quotient.Bytes())
+// divideFractions replaces each numerator with the quotient, or with zero if the
+// denominator is zero. All fractions share one inversion (Montgomery's trick).
+func divideFractions(fractions []fraction) {
+	if len(fractions) == 0 {
+		return
+	}
+	one, product := new(field.Element).One(), new(field.Element).One()
+	for i := range fractions {
+		f := &fractions[i]
+		isZero := f.denominator.Equal(new(field.Element))
+		f.numerator.Select(&f.denominator, f.numerator.Multiply(&f.numerator, product), isZero)
+		product.Multiply(product, f.denominator.Select(one, &f.denominator, isZero))
+	}
+	inverse := product.Invert(product)
+	for i := len(fractions) - 1; i >= 0; i-- {
+		fractions[i].numerator.Multiply(&fractions[i].numerator, inverse)
+		inverse.Multiply(inverse, &fractions[i].denominator)
+	}
+}
+
+// encodeQuotients writes the canonical encoding of fractions[i] to out[i].
+func encodeQuotients(out [][]byte, fractions []fraction) {
+	divideFractions(fractions)
+	for i := range fractions {
+		copy(out[i], fractions[i].numerator.Bytes())
 	}
 }
 

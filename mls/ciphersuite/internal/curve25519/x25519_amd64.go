@@ -35,59 +35,59 @@ func computeSwaps(scalar []byte) [4]uint64 {
 }
 
 func (vectorised) computeSharedSecrets(out, scalars, points [][]byte) {
-	for results := range slices.Chunk(out, laneCount) {
-		switch {
-		case hasIFMA && len(results) <= maxPackedLadderCount:
-			multiplyPointsInSequence(results, scalars, points)
-		case len(results) <= maxScalarLadderCount:
-			portable{}.computeSharedSecrets(results, scalars[:len(results)], points)
+	results := slices.Grow(make([]fraction, 0, maxLaneCount), len(out))
+	for start := 0; start < len(out); start += laneCount {
+		switch batch := scalars[start:min(start+laneCount, len(out))]; {
+		case hasIFMA && len(batch) <= maxPackedLadderCount:
+			results = appendPackedProducts(results, batch, points[start:])
+		case len(batch) <= maxScalarLadderCount:
+			portable{}.computeSharedSecrets(out[start:], batch, points[start:])
 		default:
-			multiplyPointsInLanes(results, scalars, points)
+			results = appendLaneProducts(results, batch, points[start:])
 		}
-		scalars, points = scalars[len(results):], points[len(results):]
 	}
+	encodeQuotients(out, results)
 }
 
-func multiplyPointsInSequence(out, scalars, points [][]byte) {
-	var numerators, denominators vector
-	for lane := range out {
-		state, factors, swaps := vector{{1, 0, 0, 1}}, ones, computeSwaps(scalars[lane])
-		state.setLane(2, points[lane])
-		factors.setLane(3, points[lane])
+// appendPackedProducts runs one ladder after another.
+func appendPackedProducts(dst []fraction, scalars, points [][]byte) []fraction {
+	for i, scalar := range scalars {
+		state, factors, swaps := vector{{1, 0, 0, 1}}, ones, computeSwaps(scalar)
+		state.setLane(2, points[i])
+		factors.setLane(3, points[i])
 		runPackedLadder(&state, &factors, &swaps)
-		for limb := range state {
-			numerators[limb][lane], denominators[limb][lane] = state[limb][0], state[limb][1]
-		}
+		dst = append(dst, fraction{state.getLane(0), state.getLane(1)})
 	}
-	encodeQuotients(out, &numerators, &denominators)
+	return dst
 }
 
-func multiplyPointsInLanes(out, scalars, points [][]byte) {
+// appendLaneProducts runs one ladder in each lane.
+func appendLaneProducts(dst []fraction, scalars, points [][]byte) []fraction {
 	state := ladderState{x2: ones, z3: ones}
 	var swaps [4][maxLaneCount]uint64
-	for lane := range out {
+	for lane, scalar := range scalars {
 		state.x1.setLane(lane, points[lane])
-		for i, word := range computeSwaps(scalars[lane]) {
+		for i, word := range computeSwaps(scalar) {
 			swaps[i][lane] = word
 		}
 	}
 	state.x3 = state.x1
 	runLadders(&state, &swaps)
-	encodeQuotients(out, &state.x2, &state.z2)
+	return appendFractions(dst, &state.x2, &state.z2, len(scalars))
 }
 
 // derivePublicKeys multiplies on the equivalent Edwards curve, where a table
 // applies, and maps the result to u = (1 + y) / (1 - y).
 func (vectorised) derivePublicKeys(out, scalars [][]byte) {
-	for results := range slices.Chunk(out, laneCount) {
+	results := slices.Grow(make([]fraction, 0, maxLaneCount), len(out))
+	for batch := range slices.Chunk(scalars, laneCount) {
 		var clamped [maxLaneCount][Size]byte
-		for lane := range results {
-			clamped[lane] = clampScalar(scalars[lane])
+		for lane, scalar := range batch {
+			clamped[lane] = clampScalar(scalar)
 		}
-		products := multiplyBase(clamped[:len(results)])
-		var numerator, denominator vector
-		addAndSubtractVectors(&numerator, &denominator, &products.z, &products.y)
-		encodeQuotients(results, &numerator, &denominator)
-		scalars = scalars[len(results):]
+		products := multiplyBase(clamped[:len(batch)])
+		addAndSubtractVectors(&products.x, &products.t, &products.z, &products.y)
+		results = appendFractions(results, &products.x, &products.t, len(batch))
 	}
+	encodeQuotients(out, results)
 }
