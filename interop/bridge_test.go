@@ -38,26 +38,31 @@ func startService(t *testing.T) *testService {
 	return &testService{t, ctx, cluster, client, device.NewGroupID()}
 }
 
-// bridge connects a peer to the public API. It enrols an account whose credential
-// certifies the peer's signing key, and otherwise only carries the peer's bytes.
+// bridge carries the bytes of one of a peer's groups through the public API.
 type bridge struct {
 	*testService
 	peer    *peer
 	session *transport.Session
 	// cursor is the sequence of the last record that the peer has processed.
-	cursor uint64
+	cursor       uint64
+	ownSequences []uint64
 }
 
-// startBridge enrols the user whose name is implementation.
+func (s *testService) signInFor(user string, action korvelv1.SignIn_Action, deviceKey []byte, revocationCount uint64) *korvelv1.SignIn {
+	signIn := &korvelv1.SignIn{Salt: suite.RandomSecret()[:16], RevocationCount: revocationCount}
+	signIn.IdToken = requireValue(s.cluster.SignIn(user)(s.ctx, korvelv1.ComputeSignInNonce(action, deviceKey, revocationCount, signIn.Salt)))
+	return signIn
+}
+
+// startBridge enrols the user whose name is implementation, with a credential that certifies the
+// peer's signing key.
 func (s *testService) startBridge(implementation string) *bridge {
 	deviceKey := ed25519.NewKeyFromSeed(suite.RandomSecret())
 	b := &bridge{testService: s, peer: startPeer(s.t, implementation), session: s.client.OpenSession(implementation, deviceKey, transport.Handler{})}
 	creation := requireValue(virtualclient.CreateInnerGroup(suite.RandomSecret()[:16], deviceKey))
-	signIn := &korvelv1.SignIn{Salt: suite.RandomSecret()[:16]}
-	nonce := korvelv1.ComputeSignInNonce(korvelv1.SignIn_ENROL, deviceKey[ed25519.SeedSize:], 0, signIn.Salt)
-	signIn.IdToken = requireValue(s.cluster.SignIn(implementation)(s.ctx, nonce))
 	records := b.callService(&korvelv1.Request{Body: &korvelv1.Request_Enrol{Enrol: &korvelv1.EnrolRequest{
-		SignIn: signIn, DeviceName: "bridge", GroupInfo: creation.GroupInfo.Marshal(), Tree: requireValue(creation.Inner.Group().Tree().Marshal()),
+		SignIn: s.signInFor(implementation, korvelv1.SignIn_ENROL, deviceKey[ed25519.SeedSize:], 0), DeviceName: "bridge",
+		GroupInfo: creation.GroupInfo.Marshal(), Tree: requireValue(creation.Inner.Group().Tree().Marshal()),
 		Credential: &korvelv1.CredentialRequest{EpochId: creation.Epoch.ID(), SigningKey: b.peer.SigningPublicKey},
 	}}}).GetAccount().GetRecords()
 	b.peer.Credential = records[len(records)-1].Credential
@@ -69,9 +74,10 @@ func (b *bridge) callService(request *korvelv1.Request) *korvelv1.Response {
 	b.t.Helper()
 	request.GroupId = b.groupID[:]
 	result, err := b.session.Call(b.ctx, request)
-	if err != nil {
-		b.t.Fatalf("%s: %T: %v", b.peer.implementation, request.Body, err)
+	if err != nil || result.GetCommit().GetConflict() != nil {
+		b.t.Fatalf("%s: %T: %v, %v", b.peer.implementation, request.Body, result, err)
 	}
+	b.ownSequences = append(b.ownSequences, max(result.GetCommit().GetSequence(), result.GetSend().GetSequence()))
 	return result
 }
 
@@ -94,8 +100,22 @@ func (b *bridge) createGroup() {
 
 func (b *bridge) joinGroup() {
 	join := b.callService(&korvelv1.Request{Body: &korvelv1.Request_GetJoin{GetJoin: &korvelv1.GetJoinRequest{}}}).GetJoin()
+	if join.Kind == korvelv1.GetJoinResponse_CREATION {
+		join.Message = wrapGroupInfo(join.GroupInfo)
+	}
 	b.peer.runOperation("join_group", payload{Message: join.Message, Tree: join.Tree})
 	b.cursor = join.Sequence
+}
+
+func wrapGroupInfo(groupInfo []byte) []byte {
+	return (&mls.Message{GroupInfo: requireValue(mls.ParseGroupInfo(groupInfo))}).Marshal()
+}
+
+// resyncGroup replaces the user's leaf by an external commit, without reading the log.
+func (b *bridge) resyncGroup() {
+	current := b.callService(&korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: &korvelv1.GetGroupInfoRequest{}}}).GetGroupInfo()
+	b.cursor = current.HeadSequence
+	b.publishCommit(b.peer.runOperation("join_externally", payload{Message: wrapGroupInfo(current.GroupInfo), Tree: current.Tree}))
 }
 
 // addMember claims a KeyPackage of user and has the peer commit it.
@@ -108,30 +128,41 @@ func (b *bridge) addMember(user string) {
 
 func (b *bridge) submitCommit(arguments payload) {
 	b.processLog()
-	commit := b.peer.runOperation("create_commit", arguments)
-	info := b.peer.runOperation("export_group_info", payload{}).parseMessage().GroupInfo
-	result := b.callService(&korvelv1.Request{Body: &korvelv1.Request_Commit{
-		Commit: &korvelv1.CommitRequest{Commit: commit.Message, Welcome: commit.Welcome, GroupInfo: info.Marshal(), AfterSequence: b.cursor},
-	}}).GetCommit()
-	if result.Conflict != nil {
-		b.t.Fatalf("%s: commit conflicts with epoch %d", b.peer.implementation, result.Conflict.Epoch)
-	}
+	b.publishCommit(b.peer.runOperation("create_commit", arguments))
 }
 
-// sendMessage uses a random generation ID, because the peer has no siblings.
-func (b *bridge) sendMessage(text string) {
-	message := b.peer.runOperation("encrypt_message", payload{Data: []byte(text)}).Message
-	b.callService(&korvelv1.Request{Body: &korvelv1.Request_Send{
-		Send: &korvelv1.SendRequest{Message: message, GenerationId: suite.RandomSecret(), AfterSequence: b.cursor},
+func (b *bridge) exportGroupInfo() []byte {
+	return b.peer.runOperation("export_group_info", payload{}).parseMessage().GroupInfo.Marshal()
+}
+
+func (b *bridge) publishCommit(commit response) {
+	b.callService(&korvelv1.Request{Body: &korvelv1.Request_Commit{
+		Commit: &korvelv1.CommitRequest{Commit: commit.Message, Welcome: commit.Welcome, GroupInfo: b.exportGroupInfo(), AfterSequence: b.cursor},
 	}})
 }
 
-// processLog passes the other users' new records to the peer and returns the plaintexts.
+func (b *bridge) buildSendRequest(text string) *korvelv1.Request {
+	encrypted := b.peer.runOperation("encrypt_message", payload{Data: []byte(text)})
+	send := &korvelv1.SendRequest{Message: encrypted.Message, GenerationId: encrypted.Data, AfterSequence: b.cursor}
+	if b.peer.DerivationEpoch == nil {
+		send.GenerationId = suite.RandomSecret() // The peer has no sibling with which it could collide.
+	} else if len(send.GenerationId) == 0 {
+		b.t.Fatal("OpenMLS has no generation ID: a sibling must commit after a Welcome")
+	}
+	return &korvelv1.Request{GroupId: b.groupID[:], Body: &korvelv1.Request_Send{Send: send}}
+}
+
+func (b *bridge) sendMessage(text string) { b.callService(b.buildSendRequest(text)) }
+
+func (b *bridge) fetchRecords() []*korvelv1.Record {
+	return b.callService(&korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{AfterSequence: b.cursor}}}).GetFetch().Records
+}
+
+// processLog passes the new records of other devices to the peer and returns the plaintexts.
 func (b *bridge) processLog() (plaintexts []string) {
 	b.t.Helper()
-	log := b.callService(&korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{AfterSequence: b.cursor}}}).GetFetch()
-	for _, record := range log.Records {
-		if b.cursor = record.Sequence; record.User == b.peer.implementation {
+	for _, record := range b.fetchRecords() {
+		if b.cursor = record.Sequence; slices.Contains(b.ownSequences, record.Sequence) {
 			continue
 		}
 		for _, message := range slices.Concat(record.Proposals, [][]byte{record.Body}) {

@@ -12,14 +12,20 @@ import (
 	"korvel.example/korvel/device"
 )
 
-func (s *testService) buildDeviceConfig(name string) device.Config {
+func (s *testService) buildDeviceConfig(user, name string) device.Config {
 	// A background self-update would take the epoch of a commit that a peer has already merged.
-	return device.Config{User: "kofi", Name: name, Client: s.client, SignIn: s.cluster.SignIn("kofi"), SelfUpdateInterval: -1}
+	return device.Config{User: user, Name: name, Client: s.client, SignIn: s.cluster.SignIn(user), SelfUpdateInterval: -1}
 }
 
 func (s *testService) closeAtCleanup(d *device.Device) *device.Device {
 	s.t.Cleanup(func() { requireNoError(s.t, d.Close()) })
 	return d
+}
+
+func (s *testService) linkDevice(approver *device.Device, config device.Config) *device.Device {
+	link := requireValue(device.BeginLink(s.ctx, config))
+	requireValue(approver.ApproveLink(s.ctx, link.Code()))
+	return s.closeAtCleanup(requireValue(link.Wait(s.ctx)))
 }
 
 func (s *testService) receiveMessage(d *device.Device) string {
@@ -78,10 +84,8 @@ func (s *testService) checkEpoch(kofi *device.Device, revocationCount uint64, br
 
 func TestOtherImplementationsAreMembers(t *testing.T) {
 	s := startService(t)
-	laptop := s.closeAtCleanup(requireValue(device.Enrol(s.ctx, s.buildDeviceConfig("laptop"))))
-	link := requireValue(device.BeginLink(s.ctx, s.buildDeviceConfig("phone")))
-	requireValue(laptop.ApproveLink(s.ctx, link.Code()))
-	phone := s.closeAtCleanup(requireValue(link.Wait(s.ctx)))
+	laptop := s.closeAtCleanup(requireValue(device.Enrol(s.ctx, s.buildDeviceConfig("kofi", "laptop"))))
+	phone := s.linkDevice(laptop, s.buildDeviceConfig("kofi", "phone"))
 	openMLS, tsMLS := s.startBridge("openmls"), s.startBridge("ts-mls")
 	bridges := []*bridge{openMLS, tsMLS}
 

@@ -53,9 +53,10 @@ func requireNoError(t testing.TB, err error) {
 //	register_epoch      ()                                 Data = epoch ID, SigningSeed
 //
 // create_commit covers all received proposals and merges the commit at once. Its
-// AAD is the SafeAAD item of the virtual_clients component.
+// AAD is the SafeAAD item of the virtual_clients component. It removes the
+// member whose signature key is RemovedKey.
 type payload struct {
-	Message, Welcome, Tree, Data, GroupExtensions []byte `json:",omitempty"`
+	Message, Welcome, Tree, Data, GroupExtensions, RemovedKey []byte `json:",omitempty"`
 }
 
 type response struct {

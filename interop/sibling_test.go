@@ -4,191 +4,176 @@ package interop
 
 import (
 	"bytes"
-	"crypto/ed25519"
-	"errors"
+	"slices"
 	"testing"
 
-	"golang.org/x/crypto/cryptobyte"
-
-	"korvel.example/korvel/mls"
-	"korvel.example/korvel/mls/wire"
-	"korvel.example/korvel/virtualclient"
+	"korvel.example/korvel/device"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// siblingPair is a virtual client with one Korvel device and one OpenMLS device.
-type siblingPair struct {
-	t *testing.T
-	// innerPeer and outerPeer are one OpenMLS process.
-	innerPeer, outerPeer *peer
-	inner                *virtualclient.InnerGroup
-	keyring              *virtualclient.Keyring
-	outer                *mls.Group
-	generationCount      uint32
+// siblingTest holds Kofi, with an SDK device and an OpenMLS device, and the SDK device of Ama.
+type siblingTest struct {
+	*testService
+	phone, colleague *device.Device
+	openMLS          *siblingBridge
+	// offlineDevices are further devices of Kofi.
+	offlineDevices []device.ID
 }
 
-func startSiblingPair(t *testing.T) *siblingPair {
-	s := &siblingPair{t: t, innerPeer: startPeer(t, "openmls"), keyring: virtualclient.NewKeyring(nil)}
-	s.outerPeer = new(*s.innerPeer)
-	s.outerPeer.Group, s.outerPeer.Credential = "outer", []byte("kofi")
-	s.outerPeer.LeafExtensions = mls.Extensions{}.WithListedComponent(mls.ComponentAppComponents, virtualclient.ComponentID).Marshal()
-
-	creation := requireValue(virtualclient.CreateInnerGroup([]byte("inner"), ed25519.NewKeyFromSeed(suite.RandomSecret())))
-	s.innerPeer.LeafExtensions = creation.Inner.Group().Context().Extensions.Marshal()
-	keyPackage := s.innerPeer.runOperation("create_key_package", payload{}).parseMessage().KeyPackage
-	addition := requireValue(creation.Inner.Commit(virtualclient.InnerChange{Add: keyPackage}))
-	s.innerPeer.runOperation("join_group", buildWelcomePayload(addition.Welcome, addition.Inner.Group().Tree()))
-	s.adoptEpoch(addition)
+func startSiblingTest(t *testing.T) *siblingTest {
+	s := &siblingTest{testService: startService(t)}
+	config := s.buildDeviceConfig("kofi", "phone")
+	config.KeyPackageCount = -1 // The test decides whose KeyPackage Ama claims.
+	s.phone = s.closeAtCleanup(requireValue(device.Enrol(s.ctx, config)))
+	for range 2 {
+		linked := s.linkDevice(s.phone, config)
+		linked.Disconnect()
+		s.offlineDevices = append(s.offlineDevices, linked.ID())
+	}
+	s.openMLS = s.linkOpenMLS(s.phone)
+	s.colleague = s.closeAtCleanup(requireValue(device.Enrol(s.ctx, s.buildDeviceConfig("ama", "phone"))))
 	return s
 }
 
-// adoptEpoch registers a derivation epoch on both devices. Each derives its signing key.
-func (s *siblingPair) adoptEpoch(transition *virtualclient.Transition) {
-	s.inner = transition.Inner
-	s.keyring.AddEpoch(transition.Epoch)
-	requireNoError(s.t, s.keyring.SetCredential(transition.Epoch.ID(), s.outerPeer.Credential))
-	epoch := s.innerPeer.runOperation("register_epoch", payload{})
-	key := suite.DeriveSigningKey(epoch.SigningSeed)
-	s.requireEqual("epoch ID", epoch.Data, transition.Epoch.ID())
-	s.requireEqual("signing key", key.Public, transition.Epoch.SigningPublicKey())
-	s.outerPeer.DerivationEpoch, s.outerPeer.SigningSeed, s.outerPeer.SigningPublicKey = epoch.Data, key.Private, key.Public
+func (s *siblingTest) followJoin(id device.GroupID) *bridge {
+	s.openMLS.processAccountLog()
+	group := s.openMLS.addGroup(id)
+	group.joinGroup()
+	return group
 }
 
-func (s *siblingPair) requireEqual(name string, openMLS, korvel []byte) {
+func (s *siblingTest) inviteKofi() *bridge {
+	id := requireValue(s.colleague.CreateGroup(s.ctx))
+	requireValue(s.colleague.AddMembers(s.ctx, id, "kofi"))
+	return s.followJoin(id)
+}
+
+func (s *siblingTest) createGroupOnPhone() *bridge {
+	id := requireValue(s.phone.CreateGroup(s.ctx))
+	requireValue(s.phone.AddMembers(s.ctx, id, "ama"))
+	return s.followJoin(id)
+}
+
+// checkAgreement checks that all three devices are in the expected epoch. The SDK resyncs when it
+// cannot derive a leaf, which would show here as a further epoch.
+func (s *siblingTest) checkAgreement(group *bridge, expectedEpoch, revocationCount uint64) {
 	s.t.Helper()
-	if len(korvel) == 0 || !bytes.Equal(openMLS, korvel) {
-		s.t.Fatalf("%s: OpenMLS has %x, Korvel has %x", name, openMLS, korvel)
+	group.processLog()
+	authenticator := group.checkMembers(map[string]uint64{"kofi": revocationCount, "ama": 0})
+	for _, d := range []*device.Device{s.phone, s.colleague} {
+		requireNoError(s.t, d.SyncGroup(s.ctx, group.groupID))
+		if state := requireValue(d.GetGroup(group.groupID)); state.Epoch != expectedEpoch || !bytes.Equal(state.EpochAuthenticator, authenticator) {
+			s.t.Fatalf("%s has epoch %d and authenticator %x, expected %d and %x", d.User(), state.Epoch, state.EpochAuthenticator, expectedEpoch, authenticator)
+		}
 	}
 }
 
-func (s *siblingPair) takeGeneration() virtualclient.Generation {
-	s.generationCount++
-	return virtualclient.Generation{EpochID: s.keyring.Current().ID(), Number: s.generationCount - 1}
-}
-
-func (s *siblingPair) exportGroupInfo() payload {
-	info := requireValue(s.outer.SignGroupInfo(mls.GroupInfoOptions{}))
-	return payload{Message: (&mls.Message{GroupInfo: info}).Marshal(), Tree: requireValue(s.outer.Tree().Marshal())}
-}
-
-func (s *siblingPair) checkAgreement() {
+// checkLeafKeys has Ama commit, which both siblings can process only with their leaf's private key.
+func (s *siblingTest) checkLeafKeys(group *bridge, expectedEpoch, revocationCount uint64) {
 	s.t.Helper()
-	s.requireEqual("epoch authenticator", s.outerPeer.runOperation("describe_group", payload{}).Data, s.outer.EpochAuthenticator())
+	requireValue(s.colleague.UpdateLeaf(s.ctx, group.groupID))
+	s.checkAgreement(group, expectedEpoch, revocationCount)
 }
 
-func (s *siblingPair) deliverKorvelCommit(commit *virtualclient.Committed) {
+// exchangeMessages has each device send a message to the two others.
+func (s *siblingTest) exchangeMessages(group *bridge) {
 	s.t.Helper()
-	s.outer = commit.Group
-	s.outerPeer.runOperation("process_message", payload{Message: commit.Message.Marshal()})
-	s.checkAgreement()
-}
-
-func (s *siblingPair) deliverCommitToKorvel(commit *mls.Message) {
-	s.t.Helper()
-	s.outer = requireValue(s.keyring.ProcessCommit(s.outer, commit, nil)).Group
-	s.checkAgreement()
-}
-
-// exchangeCommits has each device derive the leaf and path keys of the other's commit.
-func (s *siblingPair) exchangeCommits() {
-	s.t.Helper()
-	s.deliverKorvelCommit(requireValue(s.keyring.Commit(s.takeGeneration(), s.outer, mls.CommitOptions{})))
-	s.deliverCommitToKorvel(s.outerPeer.runOperation("create_commit", payload{}).parseMessage())
-}
-
-// joinWithKeyPackage has another user add the virtual client. Both devices open the Welcome.
-func (s *siblingPair) joinWithKeyPackage(keyPackage *mls.KeyPackage) {
-	inviter := requireValue(mls.CreateGroup(nil, mls.CreateOptions{Suite: suite, GroupID: []byte("outer"), Leaf: newLeafOptions()}))
-	addition := requireValue(inviter.Commit(mls.CommitOptions{Proposals: []*mls.Proposal{mls.NewAddProposal(keyPackage)}}))
-	s.outer = requireValue(requireValue(s.keyring.OpenWelcome(addition.Welcome)).Join(addition.Group.Tree())).Group
-	s.outerPeer.runOperation("join_group", buildWelcomePayload(addition.Welcome, addition.Group.Tree()))
-	s.checkAgreement()
-}
-
-func (s *siblingPair) joinWithKorvelKeyPackage() {
-	batch := requireValue(s.keyring.CreateKeyPackages(s.takeGeneration(), virtualclient.KeyPackageOptions{Count: 1}))
-	s.outerPeer.runOperation("process_upload", payload{Data: s.convertUpload(batch.Upload, func(info []byte) []byte { return info[:len(info)-1] })})
-	s.joinWithKeyPackage(batch.KeyPackages[0])
-}
-
-// convertUpload rewrites the only KeyPackageInfo of a KeyPackageUpload. OpenMLS
-// lacks its last field, the extension list, which is one zero byte here.
-func (s *siblingPair) convertUpload(upload []byte, convertInfo func([]byte) []byte) []byte {
-	const leafAndGenerationSize = 8
-	var epochID, position, info []byte
-	input := cryptobyte.String(upload)
-	if !wire.ReadVector(&input, &epochID) || !input.ReadBytes(&position, leafAndGenerationSize) || !wire.ReadVector(&input, &info) {
-		s.t.Fatalf("malformed KeyPackageUpload %x", upload)
+	group.sendMessage("OpenMLS")
+	requireValue(s.phone.Send(s.ctx, group.groupID, []byte("phone")))
+	requireValue(s.colleague.Send(s.ctx, group.groupID, []byte("ama")))
+	received := append(group.processLog(), s.receiveMessage(s.phone), s.receiveMessage(s.phone), s.receiveMessage(s.colleague), s.receiveMessage(s.colleague))
+	if expected := []string{"phone", "ama", "OpenMLS", "ama", "OpenMLS", "phone"}; !slices.Equal(received, expected) {
+		s.t.Fatalf("received %q, expected %q", received, expected)
 	}
-	return wire.AppendVector(append(wire.AppendVector(nil, epochID), position...), convertInfo(info))
 }
 
-func TestSiblingDerivesKeyPackageOfKorvel(t *testing.T) {
-	s := startSiblingPair(t)
-	s.joinWithKorvelKeyPackage()
-	s.exchangeCommits()
-}
-
-func TestSiblingDerivesKeyPackageOfOpenMLS(t *testing.T) {
-	s := startSiblingPair(t)
-	created := s.outerPeer.runOperation("create_key_package", payload{})
-	if err := s.keyring.ProcessKeyPackageUpload(created.Data); !errors.Is(err, virtualclient.ErrMalformed) {
-		t.Fatalf("unconverted upload: error is %v, expected ErrMalformed", err)
+func TestOpenMLSIsSibling(t *testing.T) {
+	s := startSiblingTest(t)
+	epoch, revocationCount := uint64(2), uint64(0)
+	// In each step, Kofi and then Ama commit once in every group.
+	runStep := func(description string, change func(*bridge)) {
+		t.Log(description)
+		epoch += 2
+		for _, group := range s.openMLS.groups {
+			change(group)
+			s.checkLeafKeys(group, epoch, revocationCount)
+			s.exchangeMessages(group)
+		}
 	}
-	requireNoError(t, s.keyring.ProcessKeyPackageUpload(s.convertUpload(created.Data, func(info []byte) []byte { return append(info, 0) })))
-	s.joinWithKeyPackage(created.parseMessage().KeyPackage)
-	s.exchangeCommits()
+	followAccount := func(*bridge) { s.openMLS.processAccountLog() }
+
+	t.Log("each derives the other's KeyPackages and created group")
+	requireNoError(t, s.phone.UploadKeyPackages(s.ctx, 2))
+	s.openMLS.uploadKeyPackage()
+	for range 3 {
+		s.inviteKofi()
+	}
+	s.createGroupOnPhone()
+	created := s.openMLS.addGroup(device.NewGroupID())
+	created.createGroup()
+	created.addMember("ama")
+	for _, group := range s.openMLS.groups {
+		s.checkLeafKeys(group, epoch, revocationCount)
+	}
+
+	runStep("the SDK commits", func(group *bridge) { requireValue(s.phone.UpdateLeaf(s.ctx, group.groupID)) })
+	runStep("OpenMLS commits", func(group *bridge) { group.submitCommit(payload{}) })
+	runStep("the SDK resyncs", func(group *bridge) { requireNoError(t, s.phone.ResyncGroup(s.ctx, group.groupID)) })
+	runStep("OpenMLS resyncs", (*bridge).resyncGroup)
+	s.openMLS.commitInnerGroup(nil)
+	runStep("OpenMLS commits in a derivation epoch that it started", func(group *bridge) { group.submitCommit(payload{}) })
+
+	requireValue(s.phone.Revoke(s.ctx, s.offlineDevices[0]))
+	revocationCount = s.waitForRevocation(s.offlineDevices[0])
+	runStep("OpenMLS follows the SDK's inner Remove and refreshes", followAccount)
+
+	s.phone.Disconnect()
+	s.openMLS.revokeDevice(s.offlineDevices[1], revocationCount)
+	revocationCount = s.waitForRevocation(s.offlineDevices[1])
+	s.phone.Connect()
+	runStep("the SDK follows OpenMLS's inner Remove and refreshes", followAccount)
 }
 
-func TestSiblingDerivesGroupCreatedByKorvel(t *testing.T) {
-	s := startSiblingPair(t)
-	s.outer = requireValue(s.keyring.CreateGroup(s.takeGeneration(), []byte("outer"), nil)).Group
-	s.outerPeer.runOperation("join_group", s.exportGroupInfo())
-	s.exchangeCommits()
+// waitForRevocation returns the revocation count once the service reports every group as refreshed.
+func (s *siblingTest) waitForRevocation(id device.ID) uint64 {
+	var status *korvelv1.RevocationStatus
+	for !status.GetDone() {
+		request := &korvelv1.GetRevocationRequest{DeviceKey: id[:]}
+		status = s.openMLS.callService(&korvelv1.Request{Body: &korvelv1.Request_GetRevocation{GetRevocation: request}}).GetRevocation()
+	}
+	if int(status.RefreshedCount) != len(s.openMLS.groups) {
+		s.t.Fatalf("status is %v, expected %d refreshed groups", status, len(s.openMLS.groups))
+	}
+	return status.RevocationCount
 }
 
-func TestSiblingDerivesGroupCreatedByOpenMLS(t *testing.T) {
-	s := startSiblingPair(t)
-	s.outerPeer.runOperation("create_group", payload{Data: []byte("outer")})
-	exported := s.outerPeer.runOperation("export_group_info", payload{})
-	info := exported.parseMessage().GroupInfo
-	public := requireValue(mls.NewPublicGroup(nil, info, requireValue(mls.ParseTree(nil, &info.Context, exported.Tree))))
-	s.outer = requireValue(s.keyring.JoinCreatedGroup(public)).Group
-	s.exchangeCommits()
+func TestSiblingsDetectCollidingGenerations(t *testing.T) {
+	s := startSiblingTest(t)
+	group := s.createGroupOnPhone()
+	s.checkAgreement(group, 1, 0)
+	request := group.buildSendRequest("OpenMLS")
+	requireValue(s.phone.Send(s.ctx, group.groupID, []byte("phone")))
+	if _, err := group.session.Call(s.ctx, request); korvelv1.GetErrorCode(err) != korvelv1.Error_DUPLICATE_GENERATION {
+		t.Fatalf("the colliding message returned %v, expected DUPLICATE_GENERATION", err)
+	}
+	if received := group.processLog(); !slices.Equal(received, []string{"phone"}) {
+		t.Fatalf("OpenMLS received %q, expected the phone's message", received)
+	}
 }
 
-func TestSiblingFollowsResync(t *testing.T) {
-	s := startSiblingPair(t)
-	s.joinWithKorvelKeyPackage()
-	public := requireValue(mls.NewPublicGroup(nil, s.exportGroupInfo().parseMessage().GroupInfo, s.outer.Tree()))
-	s.deliverKorvelCommit(requireValue(s.keyring.Resync(s.takeGeneration(), public, s.outer.OwnIndex())))
-	s.deliverCommitToKorvel(s.outerPeer.runOperation("join_externally", s.exportGroupInfo()).parseMessage())
-	s.exchangeCommits()
-}
-
-func TestSiblingFollowsNewDerivationEpochs(t *testing.T) {
-	s := startSiblingPair(t)
-	s.joinWithKorvelKeyPackage()
-	transition := requireValue(s.inner.Commit(virtualclient.InnerChange{}))
-	s.innerPeer.runOperation("process_message", payload{Message: transition.Commit.Marshal()})
-	s.adoptEpoch(transition)
-	s.exchangeCommits()
-
-	newEpochAction, _ := requireValue(mls.ParseComponents(transition.Commit.Public.AuthenticatedData)).Find(virtualclient.ComponentID)
-	commit := s.innerPeer.runOperation("create_commit", payload{Data: newEpochAction})
-	s.adoptEpoch(requireValue(s.inner.ProcessCommit(commit.parseMessage())))
-	s.exchangeCommits()
-}
-
-func TestSiblingsDetectAndReadCollidingMessages(t *testing.T) {
-	s := startSiblingPair(t)
-	s.joinWithKorvelKeyPackage()
-	s.exchangeCommits()
-	fromOpenMLS := s.outerPeer.runOperation("encrypt_message", payload{Data: []byte("from OpenMLS")})
-	group, fromKorvel, err := s.keyring.Encrypt(s.outer, []byte("from Korvel"), nil)
-	requireNoError(t, err)
-	s.requireEqual("generation ID", fromOpenMLS.Data, fromKorvel.GenerationID)
-	s.requireEqual("plaintext", s.outerPeer.runOperation("process_message", payload{Message: fromKorvel.Message.Marshal()}).Data, []byte("from Korvel"))
-	_, decrypted, err := group.Decrypt(fromOpenMLS.parseMessage())
-	requireNoError(t, err)
-	s.requireEqual("plaintext", []byte("from OpenMLS"), decrypted.Plaintext)
+func TestOpenMLSResyncsBeyondItsGenerationWindow(t *testing.T) {
+	const skippedGenerationLimit = 32
+	s := startSiblingTest(t)
+	first, skipped, last := s.createGroupOnPhone(), s.createGroupOnPhone(), s.createGroupOnPhone()
+	s.checkAgreement(first, 1, 0)
+	for _, group := range slices.Concat([]*bridge{first}, slices.Repeat([]*bridge{skipped}, skippedGenerationLimit), []*bridge{last}) {
+		requireValue(s.phone.UpdateLeaf(s.ctx, group.groupID))
+	}
+	s.checkAgreement(last, 2, 0)
+	if first.peer.tryOperation("process_message", payload{Message: first.fetchRecords()[0].Body}).Error == "" {
+		t.Fatal("OpenMLS processed a generation beyond its window: update docs/interoperability.md")
+	}
+	first.resyncGroup()
+	s.checkLeafKeys(first, 4, 0)
+	s.exchangeMessages(first)
 }

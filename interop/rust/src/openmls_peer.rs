@@ -72,6 +72,10 @@ pub struct Peer {
 impl Peer {
     pub fn handle_request(&mut self, request: &Request) -> Result<Response> {
         let provider = &self.provider;
+        // A commit that changes the leaf's signature key also needs the previous signer.
+        if !request.derivation_epoch.is_empty() {
+            request.build_signer().store(provider.storage())?;
+        }
         let mut response = Response::default();
         let group = match request.operation.as_str() {
             "create_key_package" => return create_key_package(provider, request),
@@ -161,7 +165,10 @@ fn create_commit(provider: &Provider, group: &mut MlsGroup, request: &Request) -
     if !request.data.is_empty() {
         group.set_safe_aad(vec![SafeAadItem::new(VC_COMPONENT_ID, request.data.clone())])?;
     }
-    let mut builder = group.commit_builder().force_self_update(true);
+    let leaf_key = group.own_leaf().context("no own leaf")?.signature_key().as_slice().to_vec();
+    let removed = group.members().find(|member| member.signature_key == request.removed_key);
+    let mut builder =
+        group.commit_builder().force_self_update(true).propose_removals(removed.map(|member| member.index));
     if !request.message.is_empty() {
         let MlsMessageBodyIn::KeyPackage(key_package) = request.decode_body()? else {
             bail!("Message is not a KeyPackage")
@@ -171,11 +178,16 @@ fn create_commit(provider: &Provider, group: &mut MlsGroup, request: &Request) -
     if let Some(epoch_id) = request.decode_epoch_id()? {
         builder = builder.vc_emulation(provider.crypto(), provider.storage(), epoch_id)?;
     }
-    let (commit, welcome, _) = builder
-        .load_psks(provider.storage())?
-        .build(provider.rand(), provider.crypto(), &request.build_signer(), |_| true)?
-        .stage_commit(provider)?
-        .into_messages();
+    let (builder, signer) = (builder.load_psks(provider.storage())?, request.build_signer());
+    let built = if leaf_key == request.signing_public_key {
+        builder.build(provider.rand(), provider.crypto(), &signer, |_| true)?
+    } else {
+        let previous_signer = SignatureKeyPair::read(provider.storage(), &leaf_key, SignatureScheme::ED25519)
+            .context("the leaf's signature key is unknown")?;
+        let bundle = NewSignerBundle { signer: &signer, credential_with_key: request.build_credential() };
+        builder.build_with_new_signer(provider.rand(), provider.crypto(), &previous_signer, bundle, |_| true)?
+    };
+    let (commit, welcome, _) = built.stage_commit(provider)?.into_messages();
     group.merge_pending_commit(provider)?;
     Ok(Response {
         message: commit.to_bytes()?,

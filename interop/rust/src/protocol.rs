@@ -27,6 +27,8 @@ pub struct Request {
     pub tree: Vec<u8>,
     #[serde_as(as = "Base64")]
     pub data: Vec<u8>,
+    #[serde_as(as = "Base64")]
+    pub removed_key: Vec<u8>,
 }
 
 #[serde_as]
