@@ -20,6 +20,10 @@ type Config struct {
 	// identity, there is a further call with the removed leaf as previous. If the
 	// function is nil, the application must validate credentials by other means.
 	ValidateCredential func(leaf, previous *LeafNode) error
+	// SkipsKeyPackageSignatures omits the verification of the two signatures of a
+	// KeyPackage. It is for a delivery service that has verified each KeyPackage on
+	// upload, and checks that it knows the KeyPackageRef of each Add.
+	SkipsKeyPackageSignatures bool
 	// Cache optionally shares public results between the groups of one process.
 	Cache *Cache
 	// MaxPastEpochs is the number of previous epochs whose application messages can

@@ -120,10 +120,16 @@ func (v *leafValidator) validateKeyPackage(k *KeyPackage) error {
 	_, dictionaryErr := k.Extensions.parseDictionary()
 	err := cmp.Or(dictionaryErr, k.Extensions.checkUniqueTypes(),
 		checkPublicKey(v.suite, "init_key", k.InitKey),
-		v.config.verifySignature(v.suite, k.Leaf.SignatureKey, "KeyPackageTBS", k.marshalTBS(), k.Signature),
-		v.validateLeaf(k.Leaf, nil, 0, LeafSourceKeyPackage))
+		k.Leaf.checkSource(LeafSourceKeyPackage), v.verifyKeyPackageSignatures(k), v.validateContent(k.Leaf, nil))
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidKeyPackage, err)
 	}
 	return nil
+}
+
+func (v *leafValidator) verifyKeyPackageSignatures(k *KeyPackage) error {
+	if v.config.SkipsKeyPackageSignatures {
+		return nil
+	}
+	return cmp.Or(v.config.verifySignature(v.suite, k.Leaf.SignatureKey, "KeyPackageTBS", k.marshalTBS(), k.Signature), v.verifyLeafSignature(k.Leaf, 0))
 }

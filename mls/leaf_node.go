@@ -2,6 +2,7 @@ package mls
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
@@ -219,14 +220,21 @@ func newLeafValidator(config *Config, context *GroupContext) (*leafValidator, er
 
 // validateLeaf validates leaf at index. previous is the leaf that it replaces, or nil.
 func (v *leafValidator) validateLeaf(leaf, previous *LeafNode, index LeafIndex, expectedSource LeafSource) error {
-	if leaf.Source != expectedSource {
-		return fmt.Errorf("%w: leaf_node_source %d, expected %d", ErrInvalidLeaf, leaf.Source, expectedSource)
-	}
-	err := v.config.verifySignature(v.suite, leaf.SignatureKey, "LeafNodeTBS", leaf.marshalTBS(v.groupID, index), leaf.Signature)
-	if err != nil {
+	if err := cmp.Or(leaf.checkSource(expectedSource), v.verifyLeafSignature(leaf, index)); err != nil {
 		return err
 	}
 	return v.validateContent(leaf, previous)
+}
+
+func (l *LeafNode) checkSource(expected LeafSource) error {
+	if l.Source != expected {
+		return fmt.Errorf("%w: leaf_node_source %d, expected %d", ErrInvalidLeaf, l.Source, expected)
+	}
+	return nil
+}
+
+func (v *leafValidator) verifyLeafSignature(leaf *LeafNode, index LeafIndex) error {
+	return v.config.verifySignature(v.suite, leaf.SignatureKey, "LeafNodeTBS", leaf.marshalTBS(v.groupID, index), leaf.Signature)
 }
 
 // validateContent is validateLeaf for a leaf that this process has just built.

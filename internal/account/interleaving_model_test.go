@@ -22,8 +22,6 @@ const (
 	otherUser       = "ama"
 )
 
-var modelLayout = shard.Layout{AccountShardCount: 1, GroupShardCount: 1}
-
 // model is one global state of a real account shard, a real group shard and the network between.
 type model struct {
 	*fixture
@@ -85,7 +83,7 @@ func (m *model) computeFingerprint() string {
 
 func applyToGroupStore(store shard.Store, command *grouppb.Command) *group.Result {
 	encoded, _ := group.EncodeCommand(command)
-	return group.NewMachine(modelLayout, 1<<20).Apply(store, encoded).(*group.Result)
+	return group.NewMachine(func() int { return 1 << 20 }).Apply(store, encoded).(*group.Result)
 }
 
 func (m *model) readGroups(read func(*group.View)) {
@@ -98,7 +96,7 @@ func (m *model) readGroups(read func(*group.View)) {
 func (m *model) getGroupState(groupIndex int) (epoch uint64, member *grouppb.Member) {
 	m.readGroups(func(view *group.View) {
 		id := group.ID(buildGroupID(groupIndex))
-		epoch, _ = view.GetPosition(id)
+		epoch = view.GetGroup(id).GetEpoch()
 		member = view.GetMember(id, testUser)
 	})
 	return epoch, member
@@ -107,10 +105,10 @@ func (m *model) getGroupState(groupIndex int) (epoch uint64, member *grouppb.Mem
 // applyGroupCommand applies command and moves the resulting reports to the network.
 func (m *model) applyGroupCommand(command *grouppb.Command) {
 	reports := applyToGroupStore(m.groupStore, command).Reports
-	acknowledgement := &grouppb.AcknowledgeReports{AccountShard: uint32(shard.NewID(shard.KindAccount, 0))}
+	acknowledgement := &grouppb.AcknowledgeReports{}
 	m.readGroups(func(view *group.View) {
-		outbox, ids := view.ReadOutbox(shard.ID(acknowledgement.AccountShard), 0, 100)
-		reports, acknowledgement.OutboxIds = append(reports, outbox.Reports...), ids
+		outbox, lastID := view.ReadOutbox(0, 100)
+		reports, acknowledgement.OutboxId = append(reports, outbox...), lastID
 	})
 	applyToGroupStore(m.groupStore, &grouppb.Command{Body: &grouppb.Command_AcknowledgeReports{AcknowledgeReports: acknowledgement}})
 	for _, report := range reports {
@@ -133,7 +131,7 @@ func buildCommit(groupIndex int, epoch uint64, hash []byte, change *grouppb.Memb
 }
 
 // admitCommit does what a group's leader does with a valid commit of the current epoch.
-func (m *model) admitCommit(name string, groupIndex int, change *grouppb.MemberChange) {
+func (m *model) admitCommit(name string, groupIndex int, keyPackageRef string, change *grouppb.MemberChange) {
 	epoch, _ := m.getGroupState(groupIndex)
 	name = fmt.Sprintf("%s at epoch %d", name, epoch)
 	commit := buildCommit(groupIndex, epoch, []byte(name), change)
@@ -141,7 +139,7 @@ func (m *model) admitCommit(name string, groupIndex int, change *grouppb.MemberC
 		m.network["commit "+name] = func(m *model) { m.applyGroupCommand(commit) }
 		return
 	}
-	join := buildJoin(groupIndex, epoch, string(change.KeyPackageRef), change.RevocationCount)
+	join := buildJoin(groupIndex, epoch, keyPackageRef, change.RevocationCount)
 	join.Attempt.CommitHash = []byte(name)
 	m.network["prepare "+name] = func(m *model) {
 		if m.prepareJoins(join).Err == nil {
@@ -198,7 +196,7 @@ func newJoinAction(name string, groupIndex int, kind korvelv1.GetJoinResponse_Ki
 		if kind == korvelv1.GetJoinResponse_EXTERNAL_COMMIT { // I3
 			isPossible = member != nil && member.State != korvelv1.Membership_REMOVED && member.RevocationCount == 0
 		}
-		m.admitCommit(name, groupIndex, &grouppb.MemberChange{User: testUser, State: korvelv1.Membership_MEMBER, JoinKind: kind, KeyPackageRef: []byte(ref)})
+		m.admitCommit(name, groupIndex, ref, &grouppb.MemberChange{User: testUser, State: korvelv1.Membership_MEMBER, JoinKind: kind})
 		return isPossible
 	}}
 }
@@ -212,7 +210,7 @@ func newLeafAction(name string, groupIndex int, state korvelv1.Membership_State)
 		if state == korvelv1.Membership_MEMBER {
 			change.RevocationCount = m.getAccount().RevocationCount
 		}
-		m.admitCommit(name, groupIndex, change)
+		m.admitCommit(name, groupIndex, "", change)
 		return member.GetState() == korvelv1.Membership_MEMBER && (isStale || state == korvelv1.Membership_REMOVED)
 	}}
 }

@@ -27,7 +27,7 @@ var (
 	revokeAction        = newRevokeAction("laptop")
 	revokeSecondAction  = newRevokeAction("tablet")
 	otherCommitAction   = action{"other member's update", func(m *model) bool {
-		m.admitCommit("update", 0, &grouppb.MemberChange{User: otherUser, State: korvelv1.Membership_MEMBER})
+		m.admitCommit("update", 0, "", &grouppb.MemberChange{User: otherUser, State: korvelv1.Membership_MEMBER})
 		return true
 	}}
 )

@@ -55,6 +55,9 @@ func NewAdmitter(issuerKeys CredentialVerifier, senderKey ed25519.PrivateKey) *A
 	a.config = &mls.Config{
 		Identity:           func(c mls.Credential) []byte { return []byte(parseCredential(c).User) },
 		ValidateCredential: a.validateCredential,
+		// No commit is applied unless the account of each added user knows the KeyPackageRef (I5),
+		// and accounts verify the KeyPackages that they store.
+		SkipsKeyPackageSignatures: true,
 	}
 	return a
 }
@@ -126,17 +129,17 @@ func newAdmission(previous *Epoch, public *mls.PublicGroup, record *korvelv1.Rec
 	return &Admission{Next: next, Command: &grouppb.Commit{Record: record, Next: next.Row, Tree: tree}}, err
 }
 
-// addJoin records that a leaf with the credential joiner enters the group.
-func (a *Admission) addJoin(joiner *credential.Credential, kind korvelv1.GetJoinResponse_Kind, keyPackageRef []byte) {
-	a.Command.Changes = append(a.Command.Changes, &grouppb.MemberChange{
-		User: joiner.User, State: korvelv1.Membership_MEMBER, RevocationCount: joiner.RevocationCount, JoinKind: kind, KeyPackageRef: keyPackageRef,
-	})
-	attempt := buildAttempt(ID(a.Next.Public.Context().GroupID), joiner.User, a.Command.Record.Epoch, a.Next.Row.AttemptHash)
+// addJoin records that a leaf with the credential joiner enters the group, and returns the change.
+func (a *Admission) addJoin(joiner *credential.Credential, kind korvelv1.GetJoinResponse_Kind, keyPackageRef []byte) *grouppb.MemberChange {
+	change := &grouppb.MemberChange{User: joiner.User, State: korvelv1.Membership_MEMBER, RevocationCount: joiner.RevocationCount, JoinKind: kind}
+	a.Command.Changes = append(a.Command.Changes, change)
+	attempt := buildAttempt(ID(a.Next.Public.Context().GroupID), joiner.User, a.Command.Record.Epoch, BuildIntentID(a.Command))
 	a.Joins = append(a.Joins, &servicepb.PrepareJoin{Attempt: attempt, KeyPackageRef: keyPackageRef, RevocationCount: joiner.RevocationCount})
+	return change
 }
 
-// AdmitCreation validates a new group whose only leaf belongs to user.
-func (a *Admitter) AdmitCreation(id ID, user string, request *korvelv1.CreateGroupRequest) (*Admission, error) {
+// AdmitCreation validates a new group whose only leaf belongs to user. clock is from View.GetClock.
+func (a *Admitter) AdmitCreation(id ID, user string, request *korvelv1.CreateGroupRequest, clock uint32) (*Admission, error) {
 	info, err := parseGroupInfo(request.GroupInfo)
 	if err = cmp.Or(err, checkSize("tree", request.Tree, 2*maxLeafBytes)); err != nil {
 		return nil, err
@@ -168,7 +171,8 @@ func (a *Admitter) AdmitCreation(id ID, user string, request *korvelv1.CreateGro
 	}
 	record := &korvelv1.Record{Kind: korvelv1.Record_CREATION, User: user}
 	admission, err := newAdmission(nil, public, record, hashAttempt(user, request.GroupInfo), request.GroupInfo)
-	admission.addJoin(parseCredential(leaf.Credential), korvelv1.GetJoinResponse_CREATION, nil)
+	admission.Command.CreationClock = clock
+	admission.addJoin(parseCredential(leaf.Credential), korvelv1.GetJoinResponse_CREATION, nil).IsNewLeaf = true
 	return admission, err
 }
 

@@ -181,6 +181,7 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 	if err != nil {
 		return nil, err
 	}
+	record.Body, admission.Command.LeafReferences = extractLeaves(record.Body, summary.Added, admission.Command.Tree)
 	admission.addChanges(summary)
 	return admission, admission.addWelcome(h.request.Welcome)
 }
@@ -203,14 +204,15 @@ func admitGroupInfo(public *mls.PublicGroup, committer mls.LeafIndex, h *Handsha
 
 // addChanges derives at most one change for each user from the leaves that the commit touches.
 func (a *Admission) addChanges(summary *mls.CommitSummary) {
-	command, addedUsers := a.Command, map[string]bool{}
-	for _, change := range summary.Added {
+	command, additions := a.Command, map[string]*grouppb.MemberChange{}
+	for index, change := range summary.Added {
 		joiner := parseCredential(change.New.Credential)
-		if addedUsers[joiner.User] = true; change.KeyPackage != nil {
-			a.addJoin(joiner, korvelv1.GetJoinResponse_WELCOME, change.KeyPackage.Ref())
-		} else {
-			a.addJoin(joiner, korvelv1.GetJoinResponse_EXTERNAL_COMMIT, nil)
+		kind, keyPackageRef := korvelv1.GetJoinResponse_EXTERNAL_COMMIT, []byte(nil)
+		if change.KeyPackage != nil {
+			kind, keyPackageRef = korvelv1.GetJoinResponse_WELCOME, change.KeyPackage.Ref()
 		}
+		addition := a.addJoin(joiner, kind, keyPackageRef)
+		addition.IsNewLeaf, addition.WelcomeIndex, additions[joiner.User] = true, uint32(index), addition
 	}
 	for _, change := range summary.Updated {
 		next := parseCredential(change.New.Credential)
@@ -231,7 +233,9 @@ func (a *Admission) addChanges(summary *mls.CommitSummary) {
 	a.removedByService = map[string]bool{}
 	for _, change := range summary.Removed {
 		command.EndsMessageWindow = true
-		if removed := parseCredential(change.Old.Credential); !addedUsers[removed.User] {
+		if removed := parseCredential(change.Old.Credential); additions[removed.User] != nil {
+			additions[removed.User].IsNewLeaf = false
+		} else {
 			a.addChange(removed.User, korvelv1.Membership_REMOVED, removed.RevocationCount)
 			a.removedByService[removed.User] = proposedByService[change.Index]
 		}
@@ -240,31 +244,6 @@ func (a *Admission) addChanges(summary *mls.CommitSummary) {
 
 func (a *Admission) addChange(user string, state korvelv1.Membership_State, revocationCount uint64) {
 	a.Command.Changes = append(a.Command.Changes, &grouppb.MemberChange{User: user, State: state, RevocationCount: revocationCount})
-}
-
-// addWelcome requires a Welcome whose recipients are exactly the added KeyPackages.
-func (a *Admission) addWelcome(encoded []byte) error {
-	recipients := map[string]bool{}
-	if len(encoded) > 0 {
-		message, err := mls.ParseMessage(encoded)
-		if err != nil || message.Welcome == nil || message.Welcome.Suite != a.Next.Public.Context().Suite {
-			return convertValidationError("welcome", cmp.Or(err, errors.New("not a Welcome of the group's cipher suite")))
-		}
-		for _, secrets := range message.Welcome.Secrets {
-			recipients[string(secrets.NewMember)] = true
-		}
-	}
-	for _, join := range a.Joins {
-		if join.KeyPackageRef != nil && !recipients[string(join.KeyPackageRef)] {
-			return newInvalidError("welcome has no secrets for added user %q", join.Attempt.User)
-		}
-		delete(recipients, string(join.KeyPackageRef))
-	}
-	if len(recipients) > 0 {
-		return newInvalidError("welcome has %d recipients that the commit does not add", len(recipients))
-	}
-	a.Command.Welcome = encoded
-	return nil
 }
 
 // FindChange returns the commit's effect on user, or nil if it has none.

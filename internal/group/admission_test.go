@@ -30,7 +30,7 @@ func newTestGroup(memberCount int) *testGroup {
 		id: group.ID{1}, authority: authority, admitter: group.NewAdmitter(authority.IssuerKeys, authority.SenderKey),
 		store: shard.NewMemoryStore(), creator: authority.NewMember("creator"),
 	}
-	g.applyAdmission(grouptest.Must(g.admitter.AdmitCreation(g.id, g.creator.User, g.creator.BuildCreation(g.id))))
+	g.applyAdmission(grouptest.Must(g.admitter.AdmitCreation(g.id, g.creator.User, g.creator.BuildCreation(g.id), 0)))
 	var adds []*mls.Proposal
 	for index := 1; index < memberCount; index++ {
 		adds = append(adds, authority.NewMember(fmt.Sprint("user", index)).BuildAdd())
@@ -41,7 +41,7 @@ func newTestGroup(memberCount int) *testGroup {
 
 func (g *testGroup) applyAdmission(admission *group.Admission) *group.Result {
 	g.epoch = admission.Next
-	return group.NewMachine(testLayout, 0).Apply(g.store, encodeAdmission(g.id, admission)).(*group.Result)
+	return newMachine(0).Apply(g.store, encodeAdmission(g.id, admission)).(*group.Result)
 }
 
 func (g *testGroup) admitCommit(request *korvelv1.CommitRequest) (*group.Admission, error) {
@@ -93,7 +93,7 @@ func FuzzAdmission(f *testing.F) {
 				t.Fatalf("untyped error: %v", err)
 			}
 		}
-		requireTypedError(g.admitter.AdmitCreation(g.id, user, creation))
+		requireTypedError(g.admitter.AdmitCreation(g.id, user, creation, 0))
 		requireTypedError(group.EncodeMessage(g.id, user, message))
 		handshake, err := group.ParseUpdate(g.id, user, update.Proposal)
 		if requireTypedError(nil, err); err == nil {

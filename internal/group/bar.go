@@ -1,13 +1,33 @@
 package group
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
 )
 
-func buildAttempt(id ID, user string, epoch uint64, attemptHash []byte) *servicepb.JoinAttempt {
-	return &servicepb.JoinAttempt{User: user, GroupId: id[:], Epoch: epoch, CommitHash: attemptHash}
+func buildAttempt(id ID, user string, epoch uint64, intentID []byte) *servicepb.JoinAttempt {
+	return &servicepb.JoinAttempt{User: user, GroupId: id[:], Epoch: epoch, CommitHash: intentID}
 }
+
+// BuildIntentID returns the JoinAttempt.CommitHash of commit: its attempt hash and, unless it is
+// zero, its creation clock.
+//
+// The next epoch deletes the bars of a group, but a group that is never created has none, so its
+// bars expire. That keeps I5 whatever the delay of any message: a bar is dated no earlier than the
+// clock of the intents that it closes, Apply refuses a creation whose clock has expired, and a copy
+// of the request with a later clock has an intent of its own.
+func BuildIntentID(commit *grouppb.Commit) []byte {
+	if commit.CreationClock == 0 {
+		return commit.Next.AttemptHash
+	}
+	return binary.BigEndian.AppendUint32(slices.Clip(commit.Next.AttemptHash), commit.CreationClock)
+}
+
+func extractAttemptHash(intentID []byte) []byte { return intentID[:min(len(intentID), sha256.Size)] }
 
 // isBarred takes a nil group for a creation.
 func (t *transaction) isBarred(id ID, group *groupState, attemptHash []byte) bool {
@@ -21,15 +41,23 @@ func (t *transaction) isBarred(id ID, group *groupState, attemptHash []byte) boo
 // barAttempt ensures that an attempt of epoch is not applied after this command. An epoch that
 // has ended needs no bar, and no attempt is admitted before its epoch is in the log.
 func (t *transaction) barAttempt(id ID, epoch uint64, attemptHash []byte) {
-	group := t.loadGroup(id)
-	if group != nil && group.Epoch != epoch {
-		return
-	}
-	t.store.Set(barTable.buildNameKey(id, string(attemptHash)), nil)
-	if group != nil && !group.HasBars {
+	key := barTable.buildNameKey(id, string(attemptHash))
+	if group := t.loadGroup(id); group == nil {
+		clock := t.loadCounters().Clock
+		t.store.Set(key, binary.BigEndian.AppendUint32(nil, clock))
+		t.store.Set(buildExpiryKey(clock, id, barTable), nil)
+	} else if group.Epoch == epoch {
+		t.store.Set(key, nil)
 		group.HasBars = true
 		t.saveGroup(group)
 	}
+}
+
+// deleteExpiredBars deletes the bars that were set before cutoff, while the group did not exist.
+func (t *transaction) deleteExpiredBars(id ID, cutoff uint32) {
+	t.deleteRange(barTable.buildPrefix(id), (barTable + 1).buildPrefix(id), func(clock []byte) bool {
+		return len(clock) == 0 || binary.BigEndian.Uint32(clock) >= cutoff
+	})
 }
 
 // applyResolve reports each user's membership at a point after which the attempt cannot change
@@ -38,7 +66,7 @@ func (t *transaction) applyResolve(command *grouppb.Resolve) {
 	for _, attempt := range command.Attempts {
 		report := &servicepb.MembershipReport{User: attempt.User}
 		if id, err := ParseID(attempt.GroupId); err == nil {
-			t.barAttempt(id, attempt.Epoch, attempt.CommitHash)
+			t.barAttempt(id, attempt.Epoch, extractAttemptHash(attempt.CommitHash))
 			report = buildReport(id, attempt.User, t.GetMember(id, attempt.User))
 		}
 		report.ClosedAttempt = attempt
@@ -49,21 +77,21 @@ func (t *transaction) applyResolve(command *grouppb.Resolve) {
 // applyRefuse returns ErrConflict once the refusal is final, or the sequence of the attempt if a
 // concurrent copy of it was applied first.
 func (t *transaction) applyRefuse(id ID, command *grouppb.Refuse) error {
-	t.barAttempt(id, command.Epoch, command.AttemptHash)
-	t.reportClosedAttempt(id, command.Epoch, command.AttemptHash, command.JoiningUsers)
+	attemptHash := extractAttemptHash(command.IntentId)
+	t.barAttempt(id, command.Epoch, attemptHash)
+	t.reportClosedAttempt(id, command.Epoch, command.IntentId, command.JoiningUsers)
 	// An attempt of epoch 0 is a creation or the first commit.
-	if command.Epoch == 0 && t.answerFromHistory(id, 0, command.AttemptHash) == nil {
+	if command.Epoch == 0 && t.answerFromHistory(id, 0, attemptHash) == nil {
 		return nil
 	}
-	return t.answerFromHistory(id, command.Epoch+1, command.AttemptHash)
+	return t.answerFromHistory(id, command.Epoch+1, attemptHash)
 }
 
-func (t *transaction) reportClosedAttempt(id ID, epoch uint64, attemptHash []byte, users []string) {
-	reports := reportBatch{}
-	for _, user := range users {
-		report := buildReport(id, user, t.GetMember(id, user))
-		report.ClosedAttempt = buildAttempt(id, user, epoch, attemptHash)
-		reports.add(t.machine.layout, report)
+func (t *transaction) reportClosedAttempt(id ID, epoch uint64, intentID []byte, users []string) {
+	reports := make([]*servicepb.MembershipReport, len(users))
+	for index, user := range users {
+		reports[index] = buildReport(id, user, t.GetMember(id, user))
+		reports[index].ClosedAttempt = buildAttempt(id, user, epoch, intentID)
 	}
-	t.queueReports(reports)
+	t.queueReports(reports...)
 }

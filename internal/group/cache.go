@@ -2,11 +2,13 @@ package group
 
 // Cache maps groups to values within a byte limit. It keeps two generations and drops the older
 // when the newer is half the limit, so a hit costs one map lookup and no list update.
-// It is not safe for concurrent use, except that Peek only reads.
+// It is not safe for concurrent use.
 type Cache[V any] struct {
 	limitBytes   int
 	newerBytes   int
 	newer, older map[ID]cacheEntry[V]
+	// generation rises whenever entries are dropped.
+	generation uint64
 }
 
 type cacheEntry[V any] struct {
@@ -44,7 +46,14 @@ func (c *Cache[V]) Put(id ID, value V, size int) {
 	c.newerBytes += size - c.newer[id].size
 	if c.newerBytes > c.limitBytes/2 {
 		c.older, c.newer, c.newerBytes = c.newer, map[ID]cacheEntry[V]{}, size
+		c.generation++
 	}
 	delete(c.older, id)
 	c.newer[id] = cacheEntry[V]{value, size}
+}
+
+// dropEntries empties the cache.
+func (c *Cache[V]) dropEntries() {
+	c.older, c.newer, c.newerBytes = nil, map[ID]cacheEntry[V]{}, 0
+	c.generation++
 }

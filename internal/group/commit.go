@@ -2,6 +2,7 @@ package group
 
 import (
 	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -21,29 +22,35 @@ func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
 		isOpen, nextEpoch = group == nil, 0
 	}
 	if !isOpen || t.isBarred(id, group, hash) || !isCreation && !t.isEntitled(group, record.User) {
-		t.reportClosedAttempt(id, record.Epoch, hash, ListJoiningUsers(commit.Changes))
+		t.reportClosedAttempt(id, record.Epoch, BuildIntentID(commit), ListJoiningUsers(commit.Changes))
 		return t.answerFromHistory(id, nextEpoch, hash)
 	}
 	if isCreation {
-		group = newGroupState(id)
-		group.FirstSequence, group.HasBars = 1, true
-		group.addSender([]byte(record.User))
-		t.cacheGroup(group)
-	}
-	t.result.Sequence = t.appendHandshake(group, record)
-	t.startEpoch(group, nextEpoch, commit)
-	reports := reportBatch{}
-	for _, change := range commit.Changes {
-		report := buildReport(id, change.User, t.changeMember(group, change))
-		if change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED {
-			report.ClosedAttempt = buildAttempt(id, change.User, record.Epoch, hash)
+		if commit.CreationClock < t.loadCounters().ExpiryCutoff { // Its bar may have been deleted.
+			return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "the creation of group %x was delayed beyond the retention period", id)
 		}
-		reports.add(t.machine.layout, report)
+		group = newGroupState(id)
+		group.FirstSequence = 1
 	}
-	t.queueReports(reports)
+	t.result.Sequence = t.appendHandshake(group, record, commit.LeafReferences)
+	record.Body = t.insertLeaves(record.Body, commit.LeafReferences, commit.Tree)
+	t.startEpoch(group, nextEpoch, commit)
+	t.changeMembers(group, commit)
 	t.replaceRemovals(group, commit.Removals)
 	t.saveGroup(group)
+	t.machine.cacheGroup(group)
 	return nil
+}
+
+func (t *transaction) changeMembers(group *groupState, commit *grouppb.Commit) {
+	reports := make([]*servicepb.MembershipReport, len(commit.Changes))
+	for index, change := range commit.Changes {
+		reports[index] = buildReport(group.id, change.User, t.changeMember(group, change))
+		if change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED {
+			reports[index].ClosedAttempt = buildAttempt(group.id, change.User, commit.Record.Epoch, BuildIntentID(commit))
+		}
+	}
+	t.queueReports(reports...)
 }
 
 func (t *transaction) isEntitled(group *groupState, user string) bool {
@@ -66,8 +73,8 @@ func (t *transaction) startEpoch(group *groupState, epoch uint64, commit *groupp
 	}
 	t.saveRow(epochTable.buildNumberKey(group.id, epoch), commit.Next)
 	t.store.Set(treeTable.buildNumberKey(group.id, epoch), commit.Tree)
-	if len(commit.Welcome) > 0 {
-		t.store.Set(welcomeTable.buildNumberKey(group.id, epoch), commit.Welcome)
+	for index, part := range commit.WelcomeParts {
+		t.store.Set(buildWelcomeKey(group.id, epoch, index), part)
 	}
 	if group.HasBars {
 		t.deleteRows(barTable, group.id)
@@ -77,7 +84,10 @@ func (t *transaction) startEpoch(group *groupState, epoch uint64, commit *groupp
 
 // changeMember applies change as of the group's head and returns the new row.
 func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChange) *grouppb.Member {
-	member := t.GetMember(group.id, change.User)
+	var member *grouppb.Member
+	if !change.IsNewLeaf || group.LastRemovalSequence != 0 { // Only a removal leaves a row without a leaf.
+		member = t.GetMember(group.id, change.User)
+	}
 	if member == nil {
 		member = &grouppb.Member{}
 	}
@@ -85,6 +95,7 @@ func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChan
 	switch {
 	case isMember && !wasMember:
 		group.MemberCount++
+		group.addSender([]byte(change.User))
 		kept := member.Spans[max(0, len(member.Spans)+1-maxSpans):]
 		member.Spans = append(kept, &grouppb.Span{FirstSequence: group.head, FirstEpoch: group.Epoch})
 	case wasMember && !isMember:
@@ -98,7 +109,7 @@ func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChan
 	member.State, member.RevocationCount, member.Sequence = change.State, change.RevocationCount, group.head
 	if change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED {
 		kept := member.Joins[max(0, len(member.Joins)+1-maxJoins):]
-		member.Joins = append(kept, &grouppb.Join{Sequence: group.head, Epoch: group.Epoch, Kind: change.JoinKind, KeyPackageRef: change.KeyPackageRef})
+		member.Joins = append(kept, &grouppb.Join{Sequence: group.head, Epoch: group.Epoch, Kind: change.JoinKind, WelcomeIndex: change.WelcomeIndex})
 	}
 	t.saveRow(memberTable.buildNameKey(group.id, change.User), member)
 	return member

@@ -1,18 +1,42 @@
 package group
 
 import (
-	"bytes"
 	"fmt"
+	"math/bits"
+	"slices"
 
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
+// A tree row is a snapshot, at a checkpoint epoch, or a delta. An epoch whose distance from the
+// checkpoint is a multiple of 16^k has level k, and its delta spans 16^k epochs. Loading a tree
+// therefore reads O(log n) rows: the snapshot and at most 15 deltas of each level.
+const (
+	deltaLevelBits  = 4
+	deltaLevelCount = 4
+)
+
+// computeDeltaLevel returns the highest level for the checkpoint itself.
+func computeDeltaLevel(distance uint64) int {
+	return min(bits.TrailingZeros64(distance)/deltaLevelBits, deltaLevelCount-1)
+}
+
+// deltaBases holds, for each level, the tree that the next delta of that level is based on.
+type deltaBases [deltaLevelCount]*mls.Tree
+
+func (b *deltaBases) recordTree(tree *mls.Tree, level int) {
+	for index := range level + 1 {
+		b[index] = tree
+	}
+}
+
 // Epoch is the decoded public state of one epoch. It is immutable.
 type Epoch struct {
 	Row    *grouppb.Epoch
 	Public *mls.PublicGroup
+	bases  deltaBases
 }
 
 // EstimateBytes approximates the memory of the epoch with its tree fully decoded and indexed.
@@ -26,7 +50,12 @@ func (e *Epoch) EstimateBytes() int {
 type StoredEpoch struct {
 	Row *grouppb.Epoch
 	// treeRows is a snapshot followed by deltas.
-	treeRows [][]byte
+	treeRows []treeRow
+}
+
+type treeRow struct {
+	encoded []byte
+	level   int
 }
 
 // GetEpochRow returns the row of a past or current epoch.
@@ -44,45 +73,56 @@ func (v *View) ReadEpoch(id ID, epoch uint64) (*StoredEpoch, error) {
 		return nil, err
 	}
 	stored := &StoredEpoch{Row: row}
-	v.reader.Scan(treeTable.buildNumberKey(id, row.CheckpointEpoch), treeTable.buildNumberKey(id, epoch+1), func(_, value []byte) bool {
-		stored.treeRows = append(stored.treeRows, bytes.Clone(value))
-		return true
-	})
-	if expected := epoch - row.CheckpointEpoch + 1; uint64(len(stored.treeRows)) != expected {
-		return nil, fmt.Errorf("%w: epoch %d of group %x has %d tree rows, expected %d", ErrUnreadable, epoch, id, len(stored.treeRows), expected)
+	for distance := int64(epoch - row.CheckpointEpoch); distance >= 0; {
+		number, level := row.CheckpointEpoch+uint64(distance), computeDeltaLevel(uint64(distance))
+		encoded, found := v.reader.Get(treeTable.buildNumberKey(id, number))
+		if !found {
+			return nil, fmt.Errorf("%w: group %x has no tree row for epoch %d", ErrUnreadable, id, number)
+		}
+		stored.treeRows = append(stored.treeRows, treeRow{encoded, level})
+		distance -= 1 << (level * deltaLevelBits)
 	}
+	slices.Reverse(stored.treeRows)
 	return stored, nil
 }
 
 // DecodeEpoch rebuilds an epoch without cryptography.
 func (a *Admitter) DecodeEpoch(stored *StoredEpoch) (*Epoch, error) {
-	tree, err := mls.LoadTree(a.config, stored.treeRows[0])
+	epoch := &Epoch{Row: stored.Row}
+	tree, err := mls.LoadTree(a.config, stored.treeRows[0].encoded)
+	epoch.bases.recordTree(tree, stored.treeRows[0].level)
 	for deltas := stored.treeRows[1:]; err == nil && len(deltas) > 0; deltas = deltas[1:] {
-		tree, err = tree.ApplyDelta(deltas[0])
+		tree, err = tree.ApplyDelta(deltas[0].encoded)
+		epoch.bases.recordTree(tree, deltas[0].level)
 	}
-	var public *mls.PublicGroup
 	if err == nil {
-		public, err = mls.LoadPublicGroup(a.config, stored.Row.PublicState, tree)
+		epoch.Public, err = mls.LoadPublicGroup(a.config, stored.Row.PublicState, tree)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
-	return &Epoch{Row: stored.Row, Public: public}, nil
+	return epoch, nil
 }
 
-// encodeTree returns the tree row of next and completes next.Row. It writes a snapshot once the
-// deltas since the last one outweigh it, which bounds both the bytes written for a commit,
-// amortized, and the bytes read to load an epoch at twice their minimum. previous may be nil.
+// encodeTree returns the tree row of next and completes next. It writes a snapshot once the rows
+// since the last one are about twice the size of a new one, so a growing tree needs none.
+// previous may be nil.
 func encodeTree(previous, next *Epoch) ([]byte, error) {
+	const snapshotBytesPerMember = 560
+	tree := next.Public.Tree()
 	if previous != nil {
-		delta, err := next.Public.Tree().MarshalDelta(previous.Public.Tree())
-		if budget := previous.Row.DeltaBudget - int64(len(delta)); err != nil || budget >= 0 {
-			next.Row.CheckpointEpoch, next.Row.DeltaBudget = previous.Row.CheckpointEpoch, budget
+		level := computeDeltaLevel(next.Public.Epoch() - previous.Row.CheckpointEpoch)
+		delta, err := tree.MarshalDelta(previous.bases[level])
+		growth := snapshotBytesPerMember * (tree.MemberCount() - previous.Public.Tree().MemberCount())
+		if budget := previous.Row.DeltaBudget + int64(2*growth-len(delta)); err != nil || budget >= 0 {
+			next.Row.CheckpointEpoch, next.Row.DeltaBudget, next.bases = previous.Row.CheckpointEpoch, budget, previous.bases
+			next.bases.recordTree(tree, level)
 			return delta, err
 		}
 	}
-	snapshot, err := next.Public.Tree().MarshalSnapshot()
+	snapshot, err := tree.MarshalSnapshot()
 	next.Row.CheckpointEpoch, next.Row.DeltaBudget = next.Public.Epoch(), int64(len(snapshot))
+	next.bases.recordTree(tree, computeDeltaLevel(0))
 	return snapshot, err
 }
 

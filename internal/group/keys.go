@@ -17,25 +17,32 @@ func ParseID(groupID []byte) (ID, error) {
 	return ID(groupID), nil
 }
 
-// table is the first byte of a key. Its high four bits are the format version.
+// keyspace is the first byte of a key. Its high four bits are the format version.
+type keyspace byte
+
+const (
+	countersKeyspace keyspace = 0x10 + iota // no key
+	outboxKeyspace                          // outbox ID
+	expiryKeyspace                          // clock, group, table
+	groupKeyspace                           // group, table, the table's key
+)
+
+// table follows the group in a key, so that the rows of a small group share a storage block.
 type table byte
 
 const (
-	countersTable table = 0x10 + iota // no key
-	outboxTable                       // account shard, outbox ID
-	expiryTable                       // clock, group
-	groupTable                        // group
-	barTable                          // group, attempt hash
-	removalTable                      // group, user
-	memberTable                       // group, user
-	epochTable                        // group, epoch
-	treeTable                         // group, epoch
-	welcomeTable                      // group, epoch
-	recordTable                       // group, sequence
+	groupTable   table = iota // no key
+	barTable                  // attempt hash
+	removalTable              // user
+	memberTable               // user
+	epochTable                // epoch
+	treeTable                 // epoch
+	welcomeTable              // epoch, part
+	recordTable               // sequence
 )
 
 func (t table) appendPrefix(dst []byte, id ID) []byte {
-	return append(append(dst, byte(t)), id[:]...)
+	return append(append(append(dst, byte(groupKeyspace)), id[:]...), byte(t))
 }
 
 func (t table) buildPrefix(id ID) []byte { return t.appendPrefix(make([]byte, 0, 64), id) }
@@ -48,12 +55,16 @@ func (t table) buildNameKey(id ID, name string) []byte { return append(t.buildPr
 
 func parseKeyNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
-func buildCountersKey() []byte { return []byte{byte(countersTable)} }
+func buildCountersKey() []byte { return []byte{byte(countersKeyspace)} }
 
-func buildOutboxKey(accountShard uint32, outboxID uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{byte(outboxTable)}, accountShard), outboxID)
+func buildOutboxKey(outboxID uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{byte(outboxKeyspace)}, outboxID)
 }
 
-func buildExpiryKey(clock uint32, id ID) []byte {
-	return append(binary.BigEndian.AppendUint32([]byte{byte(expiryTable)}, clock), id[:]...)
+func buildExpiryKey(clock uint32, id ID, expiring table) []byte {
+	return append(append(binary.BigEndian.AppendUint32([]byte{byte(expiryKeyspace)}, clock), id[:]...), byte(expiring))
+}
+
+func parseExpiryKey(key []byte) (_ ID, expiring table) {
+	return ID(key[len(key)-1-len(ID{}):]), table(key[len(key)-1])
 }

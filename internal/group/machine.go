@@ -3,6 +3,7 @@ package group
 import (
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
@@ -18,8 +19,9 @@ const (
 
 // Machine is the deterministic state machine of one group shard.
 type Machine struct {
-	layout     shard.Layout
-	cacheBytes int
+	// readMutex serializes the methods that use groups while Apply is excluded.
+	readMutex     sync.Mutex
+	getCacheBytes func() int
 	// groups and counters are derived from the store and never affect a result.
 	groups   *Cache[*groupState]
 	counters *grouppb.Counters
@@ -28,16 +30,15 @@ type Machine struct {
 	transaction            transaction
 }
 
-// NewMachine returns a state machine whose cache holds at most about cacheBytes.
-func NewMachine(layout shard.Layout, cacheBytes int) *Machine {
-	m := &Machine{layout: layout, cacheBytes: cacheBytes}
-	m.ResetCaches()
-	return m
+// NewMachine returns a state machine whose cache holds at most about getCacheBytes().
+func NewMachine(getCacheBytes func() int) *Machine {
+	return &Machine{getCacheBytes: getCacheBytes, groups: NewCache[*groupState](getCacheBytes())}
 }
 
 // ResetCaches implements shard.StateMachine.
 func (m *Machine) ResetCaches() {
-	m.groups, m.counters = NewCache[*groupState](m.cacheBytes), nil
+	m.groups.dropEntries()
+	m.counters = nil
 }
 
 // Result is the outcome of one command.
@@ -58,11 +59,10 @@ type Effects struct {
 	Records []*korvelv1.Record
 	// RemovedUsers may read nothing after Records[0].
 	RemovedUsers []string
-	// OutboxShards are the account shards that have new reports to receive.
-	OutboxShards []shard.ID
-	// Reports answers a Resolve.
-	Reports []*servicepb.MembershipReport
-	// HasMore means that an Expire reached its work limit.
+	// Reports is the content of the new outbox row OutboxID or, if that is zero, answers a Resolve.
+	Reports  []*servicepb.MembershipReport
+	OutboxID uint64
+	// HasMore means that an Expire or an AcknowledgeReports reached its work limit.
 	HasMore bool
 }
 
@@ -86,7 +86,7 @@ type transaction struct {
 // it cannot read, because skipping one would make this replica diverge from the others.
 func (m *Machine) Apply(store shard.Store, command []byte) any {
 	t := &m.transaction
-	*t = transaction{View: View{reader: store, groups: m.groups}, machine: m, store: store, result: &Result{}}
+	*t = transaction{View: View{reader: store}, machine: m, store: store, result: &Result{}}
 	if len(command) > messageHeaderBytes && command[0] == messageCommandFormat {
 		t.result.Err = t.applyMessage(command)
 	} else if len(command) > 0 && command[0] == protobufCommandFormat {
@@ -126,17 +126,18 @@ func (t *transaction) applyCommand(command *grouppb.Command) error {
 
 // loadGroup returns the cached state of a group, or nil if the group does not exist.
 func (t *transaction) loadGroup(id ID) *groupState {
-	group, found := t.groups.Get(id)
+	group, found := t.machine.groups.Get(id)
 	if !found {
 		if group = t.readGroup(id); group != nil {
-			t.cacheGroup(group)
+			t.machine.cacheGroup(group)
 		}
 	}
 	return group
 }
 
-func (t *transaction) cacheGroup(group *groupState) {
-	t.groups.Put(group.id, group, group.estimateBytes())
+func (m *Machine) cacheGroup(group *groupState) {
+	m.groups.limitBytes = m.getCacheBytes()
+	m.groups.Put(group.id, group, group.estimateBytes())
 }
 
 func (t *transaction) saveGroup(group *groupState) {
@@ -158,16 +159,26 @@ func (t *transaction) loadCounters() *grouppb.Counters {
 
 // deleteRows deletes a group's rows of a table that holds few of them.
 func (t *transaction) deleteRows(from table, id ID) {
+	t.deleteRange(from.buildPrefix(id), (from + 1).buildPrefix(id), nil)
+}
+
+// deleteRange deletes the rows in [start, end), except those for which a non-nil isKept is true.
+func (t *transaction) deleteRange(start, end []byte, isKept func(value []byte) bool) {
 	var keys []string
-	t.scanPrefix(from.buildPrefix(id), func(key, _ []byte) { keys = append(keys, string(key)) })
+	t.store.Scan(start, end, func(key, value []byte) bool {
+		if isKept == nil || !isKept(value) {
+			keys = append(keys, string(key))
+		}
+		return true
+	})
 	for _, key := range keys {
 		t.store.Delete([]byte(key))
 	}
 }
 
 // appendHandshake appends a record that is not a message and returns its sequence.
-func (t *transaction) appendHandshake(group *groupState, record *korvelv1.Record) uint64 {
-	record.Sequence = t.appendEncodedRecord(group, appendRecord(nil, record, nil), 0)
+func (t *transaction) appendHandshake(group *groupState, record *korvelv1.Record, leafReferences []byte) uint64 {
+	record.Sequence = t.appendEncodedRecord(group, appendRecord(nil, record, nil, leafReferences), 0)
 	t.result.Records = append(t.result.Records, record)
 	return record.Sequence
 }

@@ -15,7 +15,9 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-var testLayout = shard.Layout{AccountShardCount: 2, GroupShardCount: 1}
+func newMachine(cacheBytes int) *group.Machine {
+	return group.NewMachine(func() int { return cacheBytes })
+}
 
 func encodeAdmission(id group.ID, admission *group.Admission) []byte {
 	return grouptest.Must(group.EncodeCommand(&grouppb.Command{GroupId: id[:], Body: &grouppb.Command_Commit{Commit: admission.Command}}))
@@ -41,7 +43,7 @@ func TestDuplicateDetectionMatchesAModelWithAnyCache(t *testing.T) {
 	}
 	random, authority := rand.New(rand.NewPCG(1, 2)), grouptest.NewAuthority()
 	admitter, member := group.NewAdmitter(authority.IssuerKeys, authority.SenderKey), authority.NewMember("user")
-	machines := []*group.Machine{group.NewMachine(testLayout, 1<<20), group.NewMachine(testLayout, 1<<20), group.NewMachine(testLayout, 0)}
+	machines := []*group.Machine{newMachine(1 << 20), newMachine(1 << 20), newMachine(0)}
 	stores := []*shard.MemoryStore{shard.NewMemoryStore(), shard.NewMemoryStore(), shard.NewMemoryStore()}
 	applyEverywhere := func(command []byte, expectedSequence uint64, expectedCode korvelv1.Error_Code) {
 		if random.IntN(20) == 0 {
@@ -56,7 +58,7 @@ func TestDuplicateDetectionMatchesAModelWithAnyCache(t *testing.T) {
 	var generations [groupCount][]generation
 	for index := range byte(groupCount) {
 		id := group.ID{index}
-		applyEverywhere(encodeAdmission(id, grouptest.Must(admitter.AdmitCreation(id, member.User, member.BuildCreation(id)))), 1, 0)
+		applyEverywhere(encodeAdmission(id, grouptest.Must(admitter.AdmitCreation(id, member.User, member.BuildCreation(id), 0))), 1, 0)
 	}
 	for range 5000 {
 		groupIndex, content := random.IntN(groupCount), random.IntN(2)
@@ -83,7 +85,7 @@ func TestReplicaStopsAtACommandOfAnUnknownVersion(t *testing.T) {
 			t.Fatalf("Apply ended with %v, expected ErrUnreadable", err)
 		}
 	}()
-	group.NewMachine(testLayout, 0).Apply(shard.NewMemoryStore(), []byte{0x20})
+	newMachine(0).Apply(shard.NewMemoryStore(), []byte{0x20})
 }
 
 func TestCacheKeepsUsedEntriesWithinItsLimit(t *testing.T) {

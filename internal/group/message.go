@@ -41,7 +41,7 @@ func EncodeMessage(id ID, user string, request *korvelv1.SendRequest) ([]byte, e
 	command := make([]byte, 0, messageHeaderBytes+recordOverheadBytes+len(user)+len(generationID)+len(request.Message))
 	command = binary.BigEndian.AppendUint64(append(append(command, messageCommandFormat), id[:]...), request.AfterSequence)
 	record := korvelv1.Record{Kind: korvelv1.Record_MESSAGE, Epoch: message.Private.Epoch, User: user, Body: request.Message}
-	return appendRecord(command, &record, generationID), nil
+	return appendRecord(command, &record, generationID, nil), nil
 }
 
 func (v *View) parseMessageCommand(command []byte) (id ID, cursor uint64, message storedRecord) {
@@ -82,11 +82,11 @@ func (t *transaction) isMember(group *groupState, user []byte) bool {
 	if group.hasSender(user) {
 		return true
 	}
-	if t.GetMember(group.id, string(user)).GetState() != korvelv1.Membership_MEMBER {
+	if group.hasAllSenders() || t.GetMember(group.id, string(user)).GetState() != korvelv1.Membership_MEMBER {
 		return false
 	}
 	group.addSender(user)
-	t.cacheGroup(group)
+	t.machine.cacheGroup(group)
 	return true
 }
 
@@ -96,7 +96,7 @@ func (t *transaction) findRecentCopy(group *groupState, cursor uint64, message *
 	count := int(group.head - cursor)
 	if count > len(group.fingerprints) {
 		group.prependFingerprints(t.readFingerprints(group.id, cursor+1, count-len(group.fingerprints)))
-		t.cacheGroup(group)
+		t.machine.cacheGroup(group)
 	}
 	fingerprint := message.computeFingerprint()
 	for remaining := group.fingerprints[len(group.fingerprints)-count:]; ; {

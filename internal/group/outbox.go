@@ -1,14 +1,15 @@
 package group
 
 import (
-	"maps"
-	"slices"
+	"math"
 
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
-	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
+
+// maxAcknowledgedRows bounds the work of one AcknowledgeReports.
+const maxAcknowledgedRows = 1024
 
 // buildReport takes a nil member for a user who has never been in the group.
 func buildReport(id ID, user string, member *grouppb.Member) *servicepb.MembershipReport {
@@ -22,42 +23,39 @@ func buildReport(id ID, user string, member *grouppb.Member) *servicepb.Membersh
 	return report
 }
 
-// reportBatch holds the reports of one command. The outbox is a queue for each account shard, so
-// that an unavailable shard delays no other.
-type reportBatch map[shard.ID][]*servicepb.MembershipReport
-
-func (b reportBatch) add(layout shard.Layout, report *servicepb.MembershipReport) {
-	destination := layout.LocateKey(shard.KindAccount, []byte(report.User))
-	b[destination] = append(b[destination], report)
-}
-
-func (t *transaction) queueReports(batch reportBatch) {
-	if len(batch) == 0 {
+// queueReports stores all reports of the command as one outbox row.
+func (t *transaction) queueReports(reports ...*servicepb.MembershipReport) {
+	if len(reports) == 0 {
 		return
 	}
 	counters := t.loadCounters()
 	counters.LastOutboxId++
 	t.saveRow(buildCountersKey(), counters)
-	t.result.OutboxShards = slices.Sorted(maps.Keys(batch))
-	for _, destination := range t.result.OutboxShards {
-		t.saveRow(buildOutboxKey(uint32(destination), counters.LastOutboxId), &servicepb.MembershipReports{Reports: batch[destination]})
-	}
+	t.saveRow(buildOutboxKey(counters.LastOutboxId), &servicepb.MembershipReports{Reports: reports})
+	t.result.OutboxID, t.result.Reports = counters.LastOutboxId, reports
 }
 
 func (t *transaction) applyAcknowledgeReports(command *grouppb.AcknowledgeReports) {
-	for _, outboxID := range command.OutboxIds {
-		t.store.Delete(buildOutboxKey(command.AccountShard, outboxID))
+	counters := t.loadCounters()
+	for lastID := min(command.OutboxId, counters.DeliveredOutboxId+maxAcknowledgedRows); counters.DeliveredOutboxId < lastID; {
+		counters.DeliveredOutboxId++
+		t.store.Delete(buildOutboxKey(counters.DeliveredOutboxId))
 	}
+	t.saveRow(buildCountersKey(), counters)
+	t.result.HasMore = counters.DeliveredOutboxId < command.OutboxId
 }
 
-// ReadOutbox returns about maxReports of the undelivered reports for destination that were
-// queued after afterID, and their outbox IDs in ascending order.
-func (v *View) ReadOutbox(destination shard.ID, afterID uint64, maxReports int) (reports *servicepb.MembershipReports, outboxIDs []uint64) {
-	reports = &servicepb.MembershipReports{}
-	v.reader.Scan(buildOutboxKey(uint32(destination), afterID+1), buildOutboxKey(uint32(destination)+1, 0), func(key, value []byte) bool {
-		v.unmarshalRow(reports, value) // Decoding appends to a repeated field.
-		outboxIDs = append(outboxIDs, parseKeyNumber(key))
-		return len(reports.Reports) < maxReports
+// ReadOutbox returns about maxReports of the unacknowledged reports that were queued after afterID,
+// and the ID after which to continue.
+func (v *View) ReadOutbox(afterID uint64, maxReports int) (_ []*servicepb.MembershipReport, lastID uint64) {
+	batch, lastID := &servicepb.MembershipReports{}, max(afterID, v.readCounters().DeliveredOutboxId)
+	v.reader.Scan(buildOutboxKey(lastID+1), buildOutboxKey(math.MaxUint64), func(key, value []byte) bool {
+		v.unmarshalRow(batch, value) // Decoding appends to a repeated field.
+		lastID = parseKeyNumber(key)
+		return len(batch.Reports) < maxReports
 	})
-	return reports, outboxIDs
+	return batch.Reports, lastID
 }
+
+// GetLastOutboxID returns the ID of the newest outbox row.
+func (v *View) GetLastOutboxID() uint64 { return v.readCounters().LastOutboxId }

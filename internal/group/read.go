@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/group/grouppb"
-	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -20,80 +19,58 @@ const (
 	replayBytesPerMember = 256
 )
 
-// FetchPlan is a fetch whose records have not been read yet. Planning is short and can use the
-// cached head, and reading the records then needs only a snapshot.
-type FetchPlan struct {
-	Response           *korvelv1.FetchResponse
-	id                 ID
-	first, last        uint64
-	maxBytes, minCount int
-}
-
-// PlanFetch selects the consecutive records that user may read after the request's cursor.
-func (v *View) PlanFetch(id ID, user string, request *korvelv1.FetchRequest) (*FetchPlan, error) {
-	group, member := v.readGroup(id), v.GetMember(id, user)
-	if group == nil || member == nil {
+// FetchRecords returns the consecutive records that user may read after the request's cursor.
+// position saves two reads. It is zero, or from between the start of the request and the view.
+func (v *View) FetchRecords(id ID, user string, request *korvelv1.FetchRequest, position Position) (*korvelv1.FetchResponse, error) {
+	member := v.GetMember(id, user)
+	if member == nil {
 		return nil, NewNotMemberError(id, user)
 	}
+	if position.Head < member.Sequence {
+		position = v.GetPosition(id)
+	}
 	response := &korvelv1.FetchResponse{
-		HeadSequence: group.head, Epoch: group.Epoch, FirstSequence: max(group.FirstSequence, member.Spans[0].FirstSequence),
+		HeadSequence: position.Head, Epoch: position.Epoch, FirstSequence: max(position.firstSequence, member.Spans[0].FirstSequence),
 	}
 	if latest := member.Spans[len(member.Spans)-1]; latest.LastSequence != 0 {
-		response.HeadSequence, response.Epoch = latest.LastSequence, min(latest.LastEpoch+1, group.Epoch)
+		response.HeadSequence, response.Epoch = latest.LastSequence, min(latest.LastEpoch+1, position.Epoch)
 	}
-	cursor := max(request.AfterSequence, group.FirstSequence-1)
-	plan := &FetchPlan{Response: response, id: id, maxBytes: int(min(cmp.Or(request.MaxBytes, defaultFetchBytes), maxFetchBytes)), minCount: 1}
+	limit := fetchLimit{maxBytes: int(min(cmp.Or(request.MaxBytes, defaultFetchBytes), maxFetchBytes)), minCount: 1}
 	if request.UseReplayLimit {
-		plan.maxBytes, plan.minCount = baseReplayBytes+replayBytesPerMember*int(group.MemberCount), 0
+		limit = fetchLimit{maxBytes: baseReplayBytes + replayBytesPerMember*position.memberCount}
 	}
+	cursor := max(request.AfterSequence, position.firstSequence-1)
 	for _, span := range member.Spans {
-		if last := cmp.Or(span.LastSequence, group.head); cursor < last {
-			plan.first, plan.last = max(cursor+1, span.FirstSequence), last
+		if last := cmp.Or(span.LastSequence, position.Head); cursor < last {
+			v.appendRecords(response, id, max(cursor+1, span.FirstSequence), last, limit)
 			break
 		}
 	}
-	return plan, nil
+	return response, nil
 }
 
-// HasRecords reports whether the plan needs ReadRecords.
-func (p *FetchPlan) HasRecords() bool { return p.last != 0 }
+type fetchLimit struct{ maxBytes, minCount int }
 
-// ReadRecords completes Response from a later view. Records never change, and retention deletes
-// only a prefix of them.
-func (p *FetchPlan) ReadRecords(v *View) error {
-	response, remainingBytes, firstRetained := p.Response, p.maxBytes, p.last+1
-	v.scanRecords(p.id, p.first, p.last, func(sequence uint64, encoded []byte) bool {
+// appendRecords reads the records in [first, last], of which retention may have deleted a prefix.
+func (v *View) appendRecords(response *korvelv1.FetchResponse, id ID, first, last uint64, limit fetchLimit) {
+	remainingBytes, firstRetained := limit.maxBytes, last+1
+	v.scanRecords(id, first, last, func(sequence uint64, encoded []byte) bool {
 		firstRetained = min(firstRetained, sequence)
-		if remainingBytes -= len(encoded); remainingBytes < 0 && len(response.Records) >= p.minCount {
+		isOptional := len(response.Records) >= limit.minCount
+		if isOptional && len(encoded) > remainingBytes {
 			return false
 		}
-		record := v.parseRecord(bytes.Clone(encoded))
-		response.Records = append(response.Records, record.fillRecord(&korvelv1.Record{}, sequence))
+		stored := v.readRecord(id, bytes.Clone(encoded))
+		record := stored.fillRecord(&korvelv1.Record{}, sequence)
+		if remainingBytes -= record.SizeVT(); isOptional && remainingBytes < 0 {
+			return false
+		}
+		response.Records = append(response.Records, record)
 		return true
 	})
-	if firstRetained > p.first {
+	if firstRetained > first {
 		response.FirstSequence = firstRetained
 	}
-	return nil
-}
-
-// GetHead returns the head of the group that topic names and how far each of its users may read.
-func (v *View) GetHead(topic *servicepb.Topic) *servicepb.GroupHead {
-	head := &servicepb.GroupHead{ReadableSequences: make([]uint64, len(topic.Users))}
-	id, err := ParseID(topic.Key)
-	group := v.readGroup(id)
-	if err != nil || group == nil {
-		return head
-	}
-	head.HeadSequence, head.LastRemovalSequence = group.head, group.LastRemovalSequence
-	for index, user := range topic.Users {
-		if group.hasSender([]byte(user)) {
-			head.ReadableSequences[index] = servicepb.UnlimitedSequence
-		} else if member := v.GetMember(id, user); member != nil {
-			head.ReadableSequences[index] = cmp.Or(member.Spans[len(member.Spans)-1].LastSequence, servicepb.UnlimitedSequence)
-		}
-	}
-	return head
 }
 
 // CheckEpochAccess refuses an epoch whose tree and GroupInfo user may not read.
@@ -110,7 +87,7 @@ func (v *View) CheckEpochAccess(id ID, user string, epoch uint64) error {
 	}) {
 		return korvelv1.Errorf(korvelv1.Error_NOT_MEMBER, "user %q is not a member of group %x in epoch %d", user, id, epoch)
 	}
-	if current, _ := v.GetPosition(id); epoch > current {
+	if current := v.GetGroup(id).GetEpoch(); epoch > current {
 		return korvelv1.Errorf(korvelv1.Error_NOT_FOUND, "epoch %d is ahead of the group's epoch %d", epoch, current)
 	}
 	return nil
@@ -118,7 +95,7 @@ func (v *View) CheckEpochAccess(id ID, user string, epoch uint64) error {
 
 // GetJoin returns the join of user that GetJoinRequest.min_sequence selects, without its tree.
 func (v *View) GetJoin(id ID, user string, minSequence uint64) (*korvelv1.GetJoinResponse, error) {
-	group, member := v.readGroup(id), v.GetMember(id, user)
+	group, member := v.GetGroup(id), v.GetMember(id, user)
 	if group == nil || member == nil {
 		return nil, NewNotMemberError(id, user)
 	}
@@ -135,12 +112,12 @@ func (v *View) GetJoin(id ID, user string, minSequence uint64) (*korvelv1.GetJoi
 	response := &korvelv1.GetJoinResponse{Kind: join.Kind, Sequence: join.Sequence, TreeEpoch: join.Epoch, LatestSequence: latest.Sequence}
 	for _, span := range member.Spans {
 		if span.FirstSequence < join.Sequence {
-			response.PreviousMemberSequence = min(cmp.Or(span.LastSequence, group.head), join.Sequence-1)
+			response.PreviousMemberSequence = min(cmp.Or(span.LastSequence, join.Sequence), join.Sequence-1)
 		}
 	}
 	if join.Kind == korvelv1.GetJoinResponse_EXTERNAL_COMMIT {
 		encoded, _ := v.reader.Get(recordTable.buildNumberKey(id, join.Sequence))
-		response.Message, response.TreeEpoch = v.parseRecord(encoded).body, join.Epoch-1
+		response.Message, response.TreeEpoch = v.readRecord(id, encoded).body, join.Epoch-1
 	}
 	groupInfo := v.getEpochRow(id, response.TreeEpoch).GetGroupInfo()
 	info, err := mls.ParseGroupInfo(groupInfo)
@@ -154,15 +131,4 @@ func (v *View) GetJoin(id ID, user string, minSequence uint64) (*korvelv1.GetJoi
 		response.GroupInfo = groupInfo
 	}
 	return response, err
-}
-
-// readWelcome returns the Welcome of join, without the other recipients' secrets.
-func (v *View) readWelcome(id ID, join *grouppb.Join) ([]byte, error) {
-	encoded, _ := v.reader.Get(welcomeTable.buildNumberKey(id, join.Epoch))
-	if message, err := mls.ParseMessage(encoded); err == nil && message.Welcome != nil {
-		if welcome, found := message.Welcome.SelectRecipient(join.KeyPackageRef); found {
-			return (&mls.Message{Welcome: welcome}).Marshal(), nil
-		}
-	}
-	return nil, fmt.Errorf("%w: Welcome of epoch %d", ErrUnreadable, join.Epoch)
 }

@@ -22,12 +22,14 @@ type storedRecord struct {
 	externalPub  []byte
 	// proposals is a concatenation of vectors.
 	proposals []byte
-	body      []byte
+	// leafReferences locates the parts of body that are stored in the next epoch's tree row.
+	leafReferences []byte
+	body           []byte
 }
 
-const recordOverheadBytes = 4 + 1 + 8 + 4*4
+const recordOverheadBytes = 4 + 1 + 8 + 5*4
 
-func appendRecord(dst []byte, record *korvelv1.Record, generationID []byte) []byte {
+func appendRecord(dst []byte, record *korvelv1.Record, generationID, leafReferences []byte) []byte {
 	dst = append(dst, 0, 0, 0, 0, byte(record.Kind))
 	dst = binary.BigEndian.AppendUint64(dst, record.Epoch)
 	dst = append(wire.AppendVarint(dst, len(record.User)), record.User...)
@@ -36,14 +38,15 @@ func appendRecord(dst []byte, record *korvelv1.Record, generationID []byte) []by
 	for _, proposal := range record.Proposals {
 		proposals = wire.AppendVector(proposals, proposal)
 	}
-	return append(wire.AppendVector(dst, proposals), record.Body...)
+	return append(wire.AppendVector(wire.AppendVector(dst, proposals), leafReferences), record.Body...)
 }
 
 func parseRecord(encoded []byte) (record storedRecord, err error) {
 	input, kind := cryptobyte.String(encoded), uint8(0)
 	if !input.ReadUint32(&record.clock) || !input.ReadUint8(&kind) || !input.ReadUint64(&record.epoch) ||
 		!wire.ReadVector(&input, &record.user) || !wire.ReadVector(&input, &record.generationID) ||
-		!wire.ReadVector(&input, &record.externalPub) || !wire.ReadVector(&input, &record.proposals) {
+		!wire.ReadVector(&input, &record.externalPub) || !wire.ReadVector(&input, &record.proposals) ||
+		!wire.ReadVector(&input, &record.leafReferences) {
 		return storedRecord{}, fmt.Errorf("%w: record of %d bytes", ErrUnreadable, len(encoded))
 	}
 	record.kind, record.body = korvelv1.Record_Kind(kind), input

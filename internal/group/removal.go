@@ -14,9 +14,9 @@ func (v *View) GetRemoval(id ID, user string) *grouppb.Removal {
 	return getRow[grouppb.Removal](v, removalTable.buildNameKey(id, user))
 }
 
-// ListRemovals returns the removals that the service is proposing in a group.
-func (v *View) ListRemovals(id ID) (removals []*grouppb.Removal) {
-	if group := v.readGroup(id); group != nil && group.HasRemovals {
+// ListRemovals returns the removals that the service is proposing in the group whose row is given.
+func (v *View) ListRemovals(id ID, row *grouppb.Group) (removals []*grouppb.Removal) {
+	if row.GetHasRemovals() {
 		v.scanPrefix(removalTable.buildPrefix(id), func(_, value []byte) {
 			removals = append(removals, decodeRow[grouppb.Removal](v, value))
 		})
@@ -79,7 +79,7 @@ func (t *transaction) applyRequestRemoval(id ID, command *grouppb.RequestRemoval
 }
 
 func (t *transaction) appendRemoveProposal(group *groupState, removal *grouppb.Removal) {
-	t.appendHandshake(group, &korvelv1.Record{Kind: korvelv1.Record_PROPOSAL, Epoch: group.Epoch, Body: removal.Proposal})
+	t.appendHandshake(group, &korvelv1.Record{Kind: korvelv1.Record_PROPOSAL, Epoch: group.Epoch, Body: removal.Proposal}, nil)
 }
 
 func (t *transaction) saveRemoval(group *groupState, removal *grouppb.Removal) {
@@ -114,7 +114,5 @@ func (t *transaction) applyCancelRejoin(id ID, user string) error {
 
 func (t *transaction) removeWithoutCommit(group *groupState, user string, member *grouppb.Member) {
 	change := &grouppb.MemberChange{User: user, State: korvelv1.Membership_REMOVED, RevocationCount: member.RevocationCount}
-	reports := reportBatch{}
-	reports.add(t.machine.layout, buildReport(group.id, user, t.changeMember(group, change)))
-	t.queueReports(reports)
+	t.queueReports(buildReport(group.id, user, t.changeMember(group, change)))
 }

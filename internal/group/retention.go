@@ -24,26 +24,26 @@ func (v *View) GetClock() uint32 { return v.readCounters().Clock }
 // queueExpiry schedules a visit for when records dated clock expire. Each group that has records
 // is queued exactly once, so expiry never scans idle groups.
 func (t *transaction) queueExpiry(group *groupState, clock uint32) {
-	t.store.Set(buildExpiryKey(clock, group.id), nil)
+	t.store.Set(buildExpiryKey(clock, group.id, recordTable), nil)
 	group.IsExpiryQueued = true
 }
 
 func (t *transaction) applyExpire(command *grouppb.Expire) {
 	counters := t.loadCounters()
 	counters.Clock = max(counters.Clock, command.Clock)
+	cutoff, budget := counters.Clock-min(counters.Clock, command.RetentionSeconds), expireBudgetBytes
+	counters.ExpiryCutoff = max(counters.ExpiryCutoff, cutoff)
 	t.saveRow(buildCountersKey(), counters)
-	if counters.Clock <= command.RetentionSeconds {
-		return
-	}
-	cutoff, budget := counters.Clock-command.RetentionSeconds, expireBudgetBytes
 	var dueKeys [][]byte
-	t.store.Scan(buildExpiryKey(0, ID{}), buildExpiryKey(cutoff, ID{}), func(key, _ []byte) bool {
+	t.store.Scan(buildExpiryKey(0, ID{}, 0), buildExpiryKey(cutoff, ID{}, 0), func(key, _ []byte) bool {
 		dueKeys = append(dueKeys, bytes.Clone(key))
 		return len(dueKeys)*groupVisitBytes < budget
 	})
 	for _, key := range dueKeys {
 		t.store.Delete(key)
-		if group := t.loadGroup(ID(key[len(key)-len(ID{}):])); group != nil {
+		if id, expiring := parseExpiryKey(key); expiring == barTable {
+			t.deleteExpiredBars(id, cutoff)
+		} else if group := t.loadGroup(id); group != nil {
 			budget -= t.trimGroup(group, cutoff, command.RetentionSeconds/visitsPerRetention, budget)
 		}
 		if budget -= groupVisitBytes; budget <= 0 {
@@ -90,10 +90,9 @@ func (t *transaction) trimEpochs(group *groupState, startedEpochs []uint64) {
 	if len(startedEpochs) == 0 {
 		return
 	}
-	for _, epoch := range startedEpochs {
-		t.store.Delete(welcomeTable.buildNumberKey(group.id, epoch))
-	}
-	checkpoint := t.getEpochRow(group.id, startedEpochs[len(startedEpochs)-1]).GetCheckpointEpoch()
+	lastEpoch := startedEpochs[len(startedEpochs)-1]
+	t.deleteRange(buildWelcomeKey(group.id, startedEpochs[0], 0), buildWelcomeKey(group.id, lastEpoch+1, 0), nil)
+	checkpoint := t.getEpochRow(group.id, lastEpoch).GetCheckpointEpoch()
 	for ; group.FirstEpoch < checkpoint; group.FirstEpoch++ {
 		t.store.Delete(epochTable.buildNumberKey(group.id, group.FirstEpoch))
 		t.store.Delete(treeTable.buildNumberKey(group.id, group.FirstEpoch))

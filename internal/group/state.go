@@ -34,6 +34,20 @@ func newGroupState(id ID) *groupState {
 	return g
 }
 
+// Position is the extent of a group's log at one time. It is zero for an unknown group.
+type Position struct {
+	Epoch, Head   uint64
+	firstSequence uint64
+	memberCount   int
+}
+
+func (g *groupState) getPosition() Position {
+	if g == nil {
+		return Position{}
+	}
+	return Position{g.Epoch, g.head, g.FirstSequence, int(g.MemberCount)}
+}
+
 func (g *groupState) estimateBytes() int {
 	const fixedBytes = 300
 	return fixedBytes + 4*cap(g.fingerprints) + 8*cap(g.senders)
@@ -54,9 +68,20 @@ func (g *groupState) prependFingerprints(older []uint32) {
 	g.fingerprints = slices.Insert(slices.Grow(g.fingerprints, capacity-len(g.fingerprints)), 0, older...)
 }
 
+// hasAllSenders reports whether a user who is not among senders is certain to have no leaf.
+func (g *groupState) hasAllSenders() bool { return len(g.senders) == int(g.MemberCount) }
+
 func (g *groupState) hasSender(user []byte) bool {
 	_, found := slices.BinarySearch(g.senders, maphash.Bytes(senderSeed, user))
 	return found
+}
+
+func (g *groupState) setSenders(users []string) {
+	g.senders = slices.Grow(g.senders[:0], len(users))
+	for _, user := range users {
+		g.senders = append(g.senders, maphash.String(senderSeed, user))
+	}
+	slices.Sort(g.senders)
 }
 
 func (g *groupState) addSender(user []byte) {

@@ -13,25 +13,15 @@ import (
 // View reads a shard's applied state. It is valid only inside the callback that received it.
 type View struct {
 	reader shard.Reader
-	// groups is nil in a view of a snapshot.
-	groups *Cache[*groupState]
 	// err is the first decoding failure. It overrides the callback's result.
 	err error
 }
 
-// Read calls read with a view that uses the machine's cache. The caller must exclude Apply.
-func (m *Machine) Read(reader shard.Reader, read func(*View) error) error {
-	return (&View{reader: reader, groups: m.groups}).run(read)
-}
-
-// ReadSnapshot calls read with a view that uses no cache.
+// ReadSnapshot calls read with a view of reader.
 func ReadSnapshot(reader shard.Reader, read func(*View) error) error {
-	return (&View{reader: reader}).run(read)
-}
-
-func (v *View) run(read func(*View) error) error {
-	err := read(v)
-	return cmp.Or(v.err, err)
+	view := &View{reader: reader}
+	err := read(view)
+	return cmp.Or(view.err, err)
 }
 
 func (v *View) recordError(err error) {
@@ -86,13 +76,13 @@ func (v *View) scanRecords(id ID, first, last uint64, visit func(sequence uint64
 	}
 }
 
-// readGroup returns nil if the group does not exist. It does not change the cache.
+// GetGroup returns nil if the group does not exist.
+func (v *View) GetGroup(id ID) *grouppb.Group {
+	return getRow[grouppb.Group](v, groupTable.buildPrefix(id))
+}
+
+// readGroup returns nil if the group does not exist.
 func (v *View) readGroup(id ID) *groupState {
-	if v.groups != nil {
-		if group, found := v.groups.Peek(id); found {
-			return group
-		}
-	}
 	value, found := v.reader.Get(groupTable.buildPrefix(id))
 	if !found {
 		return nil
@@ -101,10 +91,9 @@ func (v *View) readGroup(id ID) *groupState {
 	v.unmarshalRow(&group.Group, value)
 	group.head = group.FirstSequence - 1
 	prefix := recordTable.buildPrefix(id)
-	v.reader.ScanReverse(prefix, shard.ComputePrefixEnd(prefix), func(key, _ []byte) bool {
+	if key := v.reader.FindLastKey(prefix, shard.ComputePrefixEnd(prefix)); key != nil {
 		group.head = parseKeyNumber(key)
-		return false
-	})
+	}
 	return group
 }
 
@@ -117,21 +106,8 @@ func (v *View) getEpochRow(id ID, epoch uint64) *grouppb.Epoch {
 	return getRow[grouppb.Epoch](v, epochTable.buildNumberKey(id, epoch))
 }
 
-// GetPosition returns the current epoch and the head of a group. head is zero for an unknown group.
-func (v *View) GetPosition(id ID) (epoch, head uint64) {
-	if group := v.readGroup(id); group != nil {
-		return group.Epoch, group.head
-	}
-	return 0, 0
-}
-
-// CountMembers returns the number of users who have a leaf in a group.
-func (v *View) CountMembers(id ID) int {
-	if group := v.readGroup(id); group != nil {
-		return int(group.MemberCount)
-	}
-	return 0
-}
+// GetPosition returns the extent of a group's log.
+func (v *View) GetPosition(id ID) Position { return v.readGroup(id).getPosition() }
 
 // GetMember returns nil if user has never been in the group.
 func (v *View) GetMember(id ID, user string) *grouppb.Member {

@@ -56,6 +56,11 @@ func (s *batchStore) ScanReverse(start, end []byte, visit func(key, value []byte
 	s.pebbleReader.ScanReverse(start, end, visit)
 }
 
+func (s *batchStore) FindLastKey(start, end []byte) []byte {
+	s.moveWrites(s.indexed)
+	return s.pebbleReader.FindLastKey(start, end)
+}
+
 func (s *batchStore) Set(key, value []byte) { s.bufferWrite(key, value, false) }
 
 func (s *batchStore) Delete(key []byte) { s.bufferWrite(key, nil, true) }

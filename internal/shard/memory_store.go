@@ -77,3 +77,9 @@ func ComputePrefixEnd(prefix []byte) []byte {
 	}
 	return nil
 }
+
+// FindLastKey implements Reader.
+func (s *MemoryStore) FindLastKey(start, end []byte) (last []byte) {
+	s.ScanReverse(start, end, func(key, _ []byte) bool { last = bytes.Clone(key); return false })
+	return last
+}

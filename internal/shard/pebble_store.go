@@ -122,21 +122,35 @@ func (r *pebbleReader) ScanReverse(start, end []byte, visit func(key, value []by
 	r.iterateRange(start, end, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
 }
 
+func (r *pebbleReader) FindLastKey(start, end []byte) (key []byte) {
+	r.useIterator(start, end, func(iterator *pebble.Iterator) {
+		if iterator.Last() {
+			key = bytes.Clone(iterator.Key()[keyPrefixBytes:])
+		}
+	})
+	return key
+}
+
 func (r *pebbleReader) iterateRange(start, end []byte, seek, advance func(*pebble.Iterator) bool, visit func(key, value []byte) bool) {
+	r.useIterator(start, end, func(iterator *pebble.Iterator) {
+		for valid := seek(iterator); valid; valid = advance(iterator) {
+			value, err := iterator.ValueAndErr()
+			if r.recordError(err); err != nil || !visit(iterator.Key()[keyPrefixBytes:], value) {
+				break
+			}
+		}
+	})
+}
+
+// useIterator calls use with an iterator over [start, end), unless that range is empty.
+func (r *pebbleReader) useIterator(start, end []byte, use func(*pebble.Iterator)) {
 	lower, upper := buildDataBounds(r.id, start, end)
 	if bytes.Compare(lower, upper) >= 0 {
 		return
 	}
 	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		r.recordError(err)
-		return
+	if r.recordError(err); err == nil {
+		use(iterator)
+		r.recordError(iterator.Close())
 	}
-	for valid := seek(iterator); valid; valid = advance(iterator) {
-		value, err := iterator.ValueAndErr()
-		if r.recordError(err); err != nil || !visit(iterator.Key()[keyPrefixBytes:], value) {
-			break
-		}
-	}
-	r.recordError(iterator.Close())
 }

@@ -16,6 +16,9 @@ type Reader interface {
 	Scan(start, end []byte, visit func(key, value []byte) bool)
 	// ScanReverse is Scan in descending order.
 	ScanReverse(start, end []byte, visit func(key, value []byte) bool)
+	// FindLastKey returns the highest key in [start, end), or nil, without
+	// reading its value.
+	FindLastKey(start, end []byte) []byte
 }
 
 // Store is a Reader that also writes. Reads observe earlier writes. Writes

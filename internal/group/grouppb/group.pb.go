@@ -378,9 +378,10 @@ type Join struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The epoch that the join started.
-	Epoch         uint64                  `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Kind          v1.GetJoinResponse_Kind `protobuf:"varint,3,opt,name=kind,proto3,enum=korvel.v1.GetJoinResponse_Kind" json:"kind,omitempty"`
-	KeyPackageRef []byte                  `protobuf:"bytes,4,opt,name=key_package_ref,json=keyPackageRef,proto3" json:"key_package_ref,omitempty"`
+	Epoch uint64                  `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Kind  v1.GetJoinResponse_Kind `protobuf:"varint,3,opt,name=kind,proto3,enum=korvel.v1.GetJoinResponse_Kind" json:"kind,omitempty"`
+	// The index of the member among the recipients of the epoch's Welcome.
+	WelcomeIndex  uint32 `protobuf:"varint,4,opt,name=welcome_index,json=welcomeIndex,proto3" json:"welcome_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,11 +437,11 @@ func (x *Join) GetKind() v1.GetJoinResponse_Kind {
 	return v1.GetJoinResponse_Kind(0)
 }
 
-func (x *Join) GetKeyPackageRef() []byte {
+func (x *Join) GetWelcomeIndex() uint32 {
 	if x != nil {
-		return x.KeyPackageRef
+		return x.WelcomeIndex
 	}
-	return nil
+	return 0
 }
 
 // Removal is the row of a member whose removal the service proposes in each epoch.
@@ -527,8 +528,12 @@ func (x *Removal) GetProposal() []byte {
 type Counters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Seconds of leadership, from monotonic clocks.
-	Clock         uint32 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
-	LastOutboxId  uint64 `protobuf:"varint,2,opt,name=last_outbox_id,json=lastOutboxId,proto3" json:"last_outbox_id,omitempty"`
+	Clock uint32 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	// The outbox holds the rows in (delivered_outbox_id, last_outbox_id].
+	LastOutboxId      uint64 `protobuf:"varint,2,opt,name=last_outbox_id,json=lastOutboxId,proto3" json:"last_outbox_id,omitempty"`
+	DeliveredOutboxId uint64 `protobuf:"varint,3,opt,name=delivered_outbox_id,json=deliveredOutboxId,proto3" json:"delivered_outbox_id,omitempty"`
+	// Rows dated before this clock value may have been deleted.
+	ExpiryCutoff  uint32 `protobuf:"varint,4,opt,name=expiry_cutoff,json=expiryCutoff,proto3" json:"expiry_cutoff,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +582,20 @@ func (x *Counters) GetLastOutboxId() uint64 {
 	return 0
 }
 
+func (x *Counters) GetDeliveredOutboxId() uint64 {
+	if x != nil {
+		return x.DeliveredOutboxId
+	}
+	return 0
+}
+
+func (x *Counters) GetExpiryCutoff() uint32 {
+	if x != nil {
+		return x.ExpiryCutoff
+	}
+	return 0
+}
+
 // MemberChange is the effect of a commit on one user.
 type MemberChange struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -584,8 +603,10 @@ type MemberChange struct {
 	State           v1.Membership_State    `protobuf:"varint,2,opt,name=state,proto3,enum=korvel.v1.Membership_State" json:"state,omitempty"`
 	RevocationCount uint64                 `protobuf:"varint,3,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	// Set when a leaf entered the group.
-	JoinKind      v1.GetJoinResponse_Kind `protobuf:"varint,4,opt,name=join_kind,json=joinKind,proto3,enum=korvel.v1.GetJoinResponse_Kind" json:"join_kind,omitempty"`
-	KeyPackageRef []byte                  `protobuf:"bytes,5,opt,name=key_package_ref,json=keyPackageRef,proto3" json:"key_package_ref,omitempty"`
+	JoinKind     v1.GetJoinResponse_Kind `protobuf:"varint,4,opt,name=join_kind,json=joinKind,proto3,enum=korvel.v1.GetJoinResponse_Kind" json:"join_kind,omitempty"`
+	WelcomeIndex uint32                  `protobuf:"varint,5,opt,name=welcome_index,json=welcomeIndex,proto3" json:"welcome_index,omitempty"`
+	// The user had no leaf before the commit.
+	IsNewLeaf     bool `protobuf:"varint,6,opt,name=is_new_leaf,json=isNewLeaf,proto3" json:"is_new_leaf,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,25 +669,36 @@ func (x *MemberChange) GetJoinKind() v1.GetJoinResponse_Kind {
 	return v1.GetJoinResponse_Kind(0)
 }
 
-func (x *MemberChange) GetKeyPackageRef() []byte {
+func (x *MemberChange) GetWelcomeIndex() uint32 {
 	if x != nil {
-		return x.KeyPackageRef
+		return x.WelcomeIndex
 	}
-	return nil
+	return 0
+}
+
+func (x *MemberChange) GetIsNewLeaf() bool {
+	if x != nil {
+		return x.IsNewLeaf
+	}
+	return false
 }
 
 // Commit starts an epoch. With a CREATION record it creates the group.
 type Commit struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Record  *v1.Record             `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	Next    *Epoch                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
-	Tree    []byte                 `protobuf:"bytes,3,opt,name=tree,proto3" json:"tree,omitempty"`
-	Welcome []byte                 `protobuf:"bytes,4,opt,name=welcome,proto3" json:"welcome,omitempty"`
-	Changes []*MemberChange        `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its body lacks the leaves that leaf_references locates in tree.
+	Record       *v1.Record      `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Next         *Epoch          `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Tree         []byte          `protobuf:"bytes,3,opt,name=tree,proto3" json:"tree,omitempty"`
+	WelcomeParts [][]byte        `protobuf:"bytes,4,rep,name=welcome_parts,json=welcomeParts,proto3" json:"welcome_parts,omitempty"`
+	Changes      []*MemberChange `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The commit refreshes a leaf or removes a member (I4).
 	EndsMessageWindow bool `protobuf:"varint,6,opt,name=ends_message_window,json=endsMessageWindow,proto3" json:"ends_message_window,omitempty"`
 	// The removals that remain, with proposals for the new epoch.
-	Removals      []*Removal `protobuf:"bytes,7,rep,name=removals,proto3" json:"removals,omitempty"`
+	Removals       []*Removal `protobuf:"bytes,7,rep,name=removals,proto3" json:"removals,omitempty"`
+	LeafReferences []byte     `protobuf:"bytes,8,opt,name=leaf_references,json=leafReferences,proto3" json:"leaf_references,omitempty"`
+	// For a creation: the shard's clock before the account recorded the attempt.
+	CreationClock uint32 `protobuf:"varint,9,opt,name=creation_clock,json=creationClock,proto3" json:"creation_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,9 +754,9 @@ func (x *Commit) GetTree() []byte {
 	return nil
 }
 
-func (x *Commit) GetWelcome() []byte {
+func (x *Commit) GetWelcomeParts() [][]byte {
 	if x != nil {
-		return x.Welcome
+		return x.WelcomeParts
 	}
 	return nil
 }
@@ -748,6 +780,20 @@ func (x *Commit) GetRemovals() []*Removal {
 		return x.Removals
 	}
 	return nil
+}
+
+func (x *Commit) GetLeafReferences() []byte {
+	if x != nil {
+		return x.LeafReferences
+	}
+	return nil
+}
+
+func (x *Commit) GetCreationClock() uint32 {
+	if x != nil {
+		return x.CreationClock
+	}
+	return 0
 }
 
 // RequestRemoval stores a removal and appends its proposal, unless the epoch has one already.
@@ -859,10 +905,11 @@ func (x *Resolve) GetAttempts() []*servicepb.JoinAttempt {
 
 // Refuse bars one commit, and closes the intents of its joining users through the outbox.
 type Refuse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	AttemptHash   []byte                 `protobuf:"bytes,2,opt,name=attempt_hash,json=attemptHash,proto3" json:"attempt_hash,omitempty"`
-	JoiningUsers  []string               `protobuf:"bytes,3,rep,name=joining_users,json=joiningUsers,proto3" json:"joining_users,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// It starts with the attempt hash.
+	IntentId      []byte   `protobuf:"bytes,2,opt,name=intent_id,json=intentId,proto3" json:"intent_id,omitempty"`
+	JoiningUsers  []string `protobuf:"bytes,3,rep,name=joining_users,json=joiningUsers,proto3" json:"joining_users,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,9 +951,9 @@ func (x *Refuse) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Refuse) GetAttemptHash() []byte {
+func (x *Refuse) GetIntentId() []byte {
 	if x != nil {
-		return x.AttemptHash
+		return x.IntentId
 	}
 	return nil
 }
@@ -918,10 +965,10 @@ func (x *Refuse) GetJoiningUsers() []string {
 	return nil
 }
 
+// AcknowledgeReports deletes a bounded number of the outbox rows up to outbox_id.
 type AcknowledgeReports struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	AccountShard  uint32                 `protobuf:"varint,1,opt,name=account_shard,json=accountShard,proto3" json:"account_shard,omitempty"`
-	OutboxIds     []uint64               `protobuf:"varint,2,rep,packed,name=outbox_ids,json=outboxIds,proto3" json:"outbox_ids,omitempty"`
+	OutboxId      uint64                 `protobuf:"varint,1,opt,name=outbox_id,json=outboxId,proto3" json:"outbox_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -956,18 +1003,11 @@ func (*AcknowledgeReports) Descriptor() ([]byte, []int) {
 	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *AcknowledgeReports) GetAccountShard() uint32 {
+func (x *AcknowledgeReports) GetOutboxId() uint64 {
 	if x != nil {
-		return x.AccountShard
+		return x.OutboxId
 	}
 	return 0
-}
-
-func (x *AcknowledgeReports) GetOutboxIds() []uint64 {
-	if x != nil {
-		return x.OutboxIds
-	}
-	return nil
 }
 
 // Expire advances the clock and deletes a bounded number of expired records.
@@ -1230,49 +1270,52 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12(\n" +
 	"\x05joins\x18\x04 \x03(\v2\x12.korvel.group.JoinR\x05joins\x12(\n" +
-	"\x05spans\x18\x05 \x03(\v2\x12.korvel.group.SpanR\x05spans\"\x95\x01\n" +
+	"\x05spans\x18\x05 \x03(\v2\x12.korvel.group.SpanR\x05spans\"\x92\x01\n" +
 	"\x04Join\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x123\n" +
-	"\x04kind\x18\x03 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\x04kind\x12&\n" +
-	"\x0fkey_package_ref\x18\x04 \x01(\fR\rkeyPackageRef\"\xb5\x01\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\x04kind\x12#\n" +
+	"\rwelcome_index\x18\x04 \x01(\rR\fwelcomeIndex\"\xb5\x01\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12'\n" +
 	"\x0fleaving_devices\x18\x02 \x03(\fR\x0eleavingDevices\x12*\n" +
 	"\x11evict_below_count\x18\x03 \x01(\x04R\x0fevictBelowCount\x12%\n" +
 	"\x0eis_deactivated\x18\x04 \x01(\bR\risDeactivated\x12\x1a\n" +
-	"\bproposal\x18\x05 \x01(\fR\bproposal\"F\n" +
+	"\bproposal\x18\x05 \x01(\fR\bproposal\"\x9b\x01\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12$\n" +
-	"\x0elast_outbox_id\x18\x02 \x01(\x04R\flastOutboxId\"\xe6\x01\n" +
+	"\x0elast_outbox_id\x18\x02 \x01(\x04R\flastOutboxId\x12.\n" +
+	"\x13delivered_outbox_id\x18\x03 \x01(\x04R\x11deliveredOutboxId\x12#\n" +
+	"\rexpiry_cutoff\x18\x04 \x01(\rR\fexpiryCutoff\"\x83\x02\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12<\n" +
-	"\tjoin_kind\x18\x04 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\bjoinKind\x12&\n" +
-	"\x0fkey_package_ref\x18\x05 \x01(\fR\rkeyPackageRef\"\xa3\x02\n" +
+	"\tjoin_kind\x18\x04 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\bjoinKind\x12#\n" +
+	"\rwelcome_index\x18\x05 \x01(\rR\fwelcomeIndex\x12\x1e\n" +
+	"\vis_new_leaf\x18\x06 \x01(\bR\tisNewLeaf\"\xfe\x02\n" +
 	"\x06Commit\x12)\n" +
 	"\x06record\x18\x01 \x01(\v2\x11.korvel.v1.RecordR\x06record\x12'\n" +
 	"\x04next\x18\x02 \x01(\v2\x13.korvel.group.EpochR\x04next\x12\x12\n" +
-	"\x04tree\x18\x03 \x01(\fR\x04tree\x12\x18\n" +
-	"\awelcome\x18\x04 \x01(\fR\awelcome\x124\n" +
+	"\x04tree\x18\x03 \x01(\fR\x04tree\x12#\n" +
+	"\rwelcome_parts\x18\x04 \x03(\fR\fwelcomeParts\x124\n" +
 	"\achanges\x18\x05 \x03(\v2\x1a.korvel.group.MemberChangeR\achanges\x12.\n" +
 	"\x13ends_message_window\x18\x06 \x01(\bR\x11endsMessageWindow\x121\n" +
-	"\bremovals\x18\a \x03(\v2\x15.korvel.group.RemovalR\bremovals\"z\n" +
+	"\bremovals\x18\a \x03(\v2\x15.korvel.group.RemovalR\bremovals\x12'\n" +
+	"\x0fleaf_references\x18\b \x01(\fR\x0eleafReferences\x12%\n" +
+	"\x0ecreation_clock\x18\t \x01(\rR\rcreationClock\"z\n" +
 	"\x0eRequestRemoval\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\aremoval\x18\x02 \x01(\v2\x15.korvel.group.RemovalR\aremoval\x12!\n" +
 	"\fis_immediate\x18\x03 \x01(\bR\visImmediate\"B\n" +
 	"\aResolve\x127\n" +
-	"\battempts\x18\x01 \x03(\v2\x1b.korvel.service.JoinAttemptR\battempts\"f\n" +
+	"\battempts\x18\x01 \x03(\v2\x1b.korvel.service.JoinAttemptR\battempts\"`\n" +
 	"\x06Refuse\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
-	"\fattempt_hash\x18\x02 \x01(\fR\vattemptHash\x12#\n" +
-	"\rjoining_users\x18\x03 \x03(\tR\fjoiningUsers\"X\n" +
-	"\x12AcknowledgeReports\x12#\n" +
-	"\raccount_shard\x18\x01 \x01(\rR\faccountShard\x12\x1d\n" +
-	"\n" +
-	"outbox_ids\x18\x02 \x03(\x04R\toutboxIds\"K\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\tintent_id\x18\x02 \x01(\fR\bintentId\x12#\n" +
+	"\rjoining_users\x18\x03 \x03(\tR\fjoiningUsers\"1\n" +
+	"\x12AcknowledgeReports\x12\x1b\n" +
+	"\toutbox_id\x18\x01 \x01(\x04R\boutboxId\"K\n" +
 	"\x06Expire\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12+\n" +
 	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\xd4\x03\n" +

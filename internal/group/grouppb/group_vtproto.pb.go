@@ -141,11 +141,7 @@ func (m *Join) CloneVT() *Join {
 	r.Sequence = m.Sequence
 	r.Epoch = m.Epoch
 	r.Kind = m.Kind
-	if rhs := m.KeyPackageRef; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.KeyPackageRef = tmpBytes
-	}
+	r.WelcomeIndex = m.WelcomeIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -197,6 +193,8 @@ func (m *Counters) CloneVT() *Counters {
 	r := new(Counters)
 	r.Clock = m.Clock
 	r.LastOutboxId = m.LastOutboxId
+	r.DeliveredOutboxId = m.DeliveredOutboxId
+	r.ExpiryCutoff = m.ExpiryCutoff
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -217,11 +215,8 @@ func (m *MemberChange) CloneVT() *MemberChange {
 	r.State = m.State
 	r.RevocationCount = m.RevocationCount
 	r.JoinKind = m.JoinKind
-	if rhs := m.KeyPackageRef; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.KeyPackageRef = tmpBytes
-	}
+	r.WelcomeIndex = m.WelcomeIndex
+	r.IsNewLeaf = m.IsNewLeaf
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -240,6 +235,7 @@ func (m *Commit) CloneVT() *Commit {
 	r := new(Commit)
 	r.Next = m.Next.CloneVT()
 	r.EndsMessageWindow = m.EndsMessageWindow
+	r.CreationClock = m.CreationClock
 	if rhs := m.Record; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Record }); ok {
 			r.Record = vtpb.CloneVT()
@@ -252,10 +248,14 @@ func (m *Commit) CloneVT() *Commit {
 		copy(tmpBytes, rhs)
 		r.Tree = tmpBytes
 	}
-	if rhs := m.Welcome; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Welcome = tmpBytes
+	if rhs := m.WelcomeParts; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.WelcomeParts = tmpContainer
 	}
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*MemberChange, len(rhs))
@@ -270,6 +270,11 @@ func (m *Commit) CloneVT() *Commit {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Removals = tmpContainer
+	}
+	if rhs := m.LeafReferences; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LeafReferences = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -334,10 +339,10 @@ func (m *Refuse) CloneVT() *Refuse {
 	}
 	r := new(Refuse)
 	r.Epoch = m.Epoch
-	if rhs := m.AttemptHash; rhs != nil {
+	if rhs := m.IntentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.AttemptHash = tmpBytes
+		r.IntentId = tmpBytes
 	}
 	if rhs := m.JoiningUsers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -360,12 +365,7 @@ func (m *AcknowledgeReports) CloneVT() *AcknowledgeReports {
 		return (*AcknowledgeReports)(nil)
 	}
 	r := new(AcknowledgeReports)
-	r.AccountShard = m.AccountShard
-	if rhs := m.OutboxIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.OutboxIds = tmpContainer
-	}
+	r.OutboxId = m.OutboxId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -807,12 +807,10 @@ func (m *Join) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.KeyPackageRef) > 0 {
-		i -= len(m.KeyPackageRef)
-		copy(dAtA[i:], m.KeyPackageRef)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeyPackageRef)))
+	if m.WelcomeIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WelcomeIndex))
 		i--
-		dAtA[i] = 0x22
+		dAtA[i] = 0x20
 	}
 	if m.Kind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
@@ -933,6 +931,16 @@ func (m *Counters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiryCutoff != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryCutoff))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.DeliveredOutboxId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveredOutboxId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.LastOutboxId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastOutboxId))
 		i--
@@ -976,12 +984,20 @@ func (m *MemberChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.KeyPackageRef) > 0 {
-		i -= len(m.KeyPackageRef)
-		copy(dAtA[i:], m.KeyPackageRef)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeyPackageRef)))
+	if m.IsNewLeaf {
 		i--
-		dAtA[i] = 0x2a
+		if m.IsNewLeaf {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.WelcomeIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WelcomeIndex))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.JoinKind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JoinKind))
@@ -1038,6 +1054,18 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CreationClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationClock))
+		i--
+		dAtA[i] = 0x48
+	}
+	if len(m.LeafReferences) > 0 {
+		i -= len(m.LeafReferences)
+		copy(dAtA[i:], m.LeafReferences)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LeafReferences)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if len(m.Removals) > 0 {
 		for iNdEx := len(m.Removals) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Removals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1072,12 +1100,14 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x2a
 		}
 	}
-	if len(m.Welcome) > 0 {
-		i -= len(m.Welcome)
-		copy(dAtA[i:], m.Welcome)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Welcome)))
-		i--
-		dAtA[i] = 0x22
+	if len(m.WelcomeParts) > 0 {
+		for iNdEx := len(m.WelcomeParts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WelcomeParts[iNdEx])
+			copy(dAtA[i:], m.WelcomeParts[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WelcomeParts[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if len(m.Tree) > 0 {
 		i -= len(m.Tree)
@@ -1275,10 +1305,10 @@ func (m *Refuse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1a
 		}
 	}
-	if len(m.AttemptHash) > 0 {
-		i -= len(m.AttemptHash)
-		copy(dAtA[i:], m.AttemptHash)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AttemptHash)))
+	if len(m.IntentId) > 0 {
+		i -= len(m.IntentId)
+		copy(dAtA[i:], m.IntentId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IntentId)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -1320,28 +1350,8 @@ func (m *AcknowledgeReports) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.OutboxIds) > 0 {
-		var pksize2 int
-		for _, num := range m.OutboxIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.OutboxIds {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x12
-	}
-	if m.AccountShard != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccountShard))
+	if m.OutboxId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutboxId))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1721,9 +1731,8 @@ func (m *Join) SizeVT() (n int) {
 	if m.Kind != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kind))
 	}
-	l = len(m.KeyPackageRef)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.WelcomeIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WelcomeIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1771,6 +1780,12 @@ func (m *Counters) SizeVT() (n int) {
 	if m.LastOutboxId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastOutboxId))
 	}
+	if m.DeliveredOutboxId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliveredOutboxId))
+	}
+	if m.ExpiryCutoff != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryCutoff))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1794,9 +1809,11 @@ func (m *MemberChange) SizeVT() (n int) {
 	if m.JoinKind != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.JoinKind))
 	}
-	l = len(m.KeyPackageRef)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.WelcomeIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WelcomeIndex))
+	}
+	if m.IsNewLeaf {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1826,9 +1843,11 @@ func (m *Commit) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.Welcome)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.WelcomeParts) > 0 {
+		for _, b := range m.WelcomeParts {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.Changes) > 0 {
 		for _, e := range m.Changes {
@@ -1844,6 +1863,13 @@ func (m *Commit) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.LeafReferences)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CreationClock != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreationClock))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1900,7 +1926,7 @@ func (m *Refuse) SizeVT() (n int) {
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
-	l = len(m.AttemptHash)
+	l = len(m.IntentId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1920,15 +1946,8 @@ func (m *AcknowledgeReports) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.AccountShard != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AccountShard))
-	}
-	if len(m.OutboxIds) > 0 {
-		l = 0
-		for _, e := range m.OutboxIds {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	if m.OutboxId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutboxId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2882,10 +2901,10 @@ func (m *Join) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyPackageRef", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WelcomeIndex", wireType)
 			}
-			var byteLen int
+			m.WelcomeIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2895,26 +2914,11 @@ func (m *Join) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				m.WelcomeIndex |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.KeyPackageRef = append(m.KeyPackageRef[:0], dAtA[iNdEx:postIndex]...)
-			if m.KeyPackageRef == nil {
-				m.KeyPackageRef = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3192,6 +3196,44 @@ func (m *Counters) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveredOutboxId", wireType)
+			}
+			m.DeliveredOutboxId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliveredOutboxId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryCutoff", wireType)
+			}
+			m.ExpiryCutoff = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryCutoff |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3333,10 +3375,10 @@ func (m *MemberChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyPackageRef", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WelcomeIndex", wireType)
 			}
-			var byteLen int
+			m.WelcomeIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3346,26 +3388,31 @@ func (m *MemberChange) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				m.WelcomeIndex |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNewLeaf", wireType)
 			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.KeyPackageRef = append(m.KeyPackageRef[:0], dAtA[iNdEx:postIndex]...)
-			if m.KeyPackageRef == nil {
-				m.KeyPackageRef = []byte{}
-			}
-			iNdEx = postIndex
+			m.IsNewLeaf = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3533,7 +3580,7 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Welcome", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WelcomeParts", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -3560,10 +3607,8 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Welcome = append(m.Welcome[:0], dAtA[iNdEx:postIndex]...)
-			if m.Welcome == nil {
-				m.Welcome = []byte{}
-			}
+			m.WelcomeParts = append(m.WelcomeParts, make([]byte, postIndex-iNdEx))
+			copy(m.WelcomeParts[len(m.WelcomeParts)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
@@ -3653,6 +3698,59 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeafReferences", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeafReferences = append(m.LeafReferences[:0], dAtA[iNdEx:postIndex]...)
+			if m.LeafReferences == nil {
+				m.LeafReferences = []byte{}
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationClock", wireType)
+			}
+			m.CreationClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreationClock |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3944,7 +4042,7 @@ func (m *Refuse) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AttemptHash", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentId", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -3971,9 +4069,9 @@ func (m *Refuse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.AttemptHash = append(m.AttemptHash[:0], dAtA[iNdEx:postIndex]...)
-			if m.AttemptHash == nil {
-				m.AttemptHash = []byte{}
+			m.IntentId = append(m.IntentId[:0], dAtA[iNdEx:postIndex]...)
+			if m.IntentId == nil {
+				m.IntentId = []byte{}
 			}
 			iNdEx = postIndex
 		case 3:
@@ -4061,9 +4159,9 @@ func (m *AcknowledgeReports) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AccountShard", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OutboxId", wireType)
 			}
-			m.AccountShard = 0
+			m.OutboxId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4073,86 +4171,10 @@ func (m *AcknowledgeReports) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AccountShard |= uint32(b&0x7F) << shift
+				m.OutboxId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
-			}
-		case 2:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.OutboxIds = append(m.OutboxIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.OutboxIds) == 0 {
-					m.OutboxIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.OutboxIds = append(m.OutboxIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutboxIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

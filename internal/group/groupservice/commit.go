@@ -22,7 +22,8 @@ type handshakeCall struct {
 	handshake     *group.Handshake
 	afterSequence uint64
 
-	// The state that readGroup read last.
+	// The state that readRows read last, and the coordinator's lockCount for which it is current.
+	readLockCount   uint64
 	epoch           uint64
 	memberCount     int
 	member          *grouppb.Member
@@ -34,19 +35,30 @@ type handshakeCall struct {
 	proposal  *group.HeldProposal
 }
 
-// readGroup returns group.ErrConflict if the handshake can no longer be applied.
-func (c *handshakeCall) readGroup() error {
-	err := c.readState(func(view *group.View) error {
-		c.epoch, _ = view.GetPosition(c.id)
-		c.memberCount = view.CountMembers(c.id)
+// readRows reads the group's state, unless no other request has held the lock since it last did.
+func (c *handshakeCall) readRows() error {
+	if c.readLockCount == c.coordinator.lockCount {
+		return nil
+	}
+	err := c.readSnapshot(func(view *group.View) error {
+		row := view.GetGroup(c.id)
+		c.epoch, c.memberCount = row.GetEpoch(), int(row.GetMemberCount())
 		if c.member = view.GetMember(c.id, c.caller.User); c.epoch == c.handshake.Epoch {
-			c.removals = view.ListRemovals(c.id)
+			c.removals = view.ListRemovals(c.id, row)
 		} else if c.handshake.IsCommit() {
 			c.appliedSequence = view.FindAttempt(c.id, c.handshake.Epoch+1, c.handshake.AttemptHash)
 		}
 		return nil
 	})
-	if err != nil {
+	if err == nil {
+		c.readLockCount = c.coordinator.lockCount
+	}
+	return err
+}
+
+// readGroup returns group.ErrConflict if the handshake can no longer be applied.
+func (c *handshakeCall) readGroup() error {
+	if err := c.readRows(); err != nil {
 		return err
 	}
 	switch c.coordinator.observeEpoch(c.epoch); {
@@ -99,6 +111,7 @@ func (c *handshakeCall) tryCommit() error {
 		}
 		return err
 	})
+	c.readLockCount++ // This request's own acquisition changed nothing.
 	// A commit that has lost its epoch meanwhile, or that a copy has applied, is answered as such.
 	if err := cmp.Or(c.checkTurn(), err); err != nil {
 		return err
@@ -191,8 +204,8 @@ func (c *call) proposeAdmission(admission *group.Admission) (sequence uint64, er
 
 // refuseAttempt makes the refusal cause final and returns it, unless a copy of the attempt has
 // been applied. admission is nil if no account has been called.
-func (c *call) refuseAttempt(epoch uint64, attemptHash []byte, admission *group.Admission, cause error) (sequence uint64, err error) {
-	refuse := &grouppb.Refuse{Epoch: epoch, AttemptHash: attemptHash}
+func (c *call) refuseAttempt(epoch uint64, intentID []byte, admission *group.Admission, cause error) (sequence uint64, err error) {
+	refuse := &grouppb.Refuse{Epoch: epoch, IntentId: intentID}
 	if admission != nil {
 		refuse.JoiningUsers = group.ListJoiningUsers(admission.Command.Changes)
 	}
@@ -265,26 +278,28 @@ func roundUpMilliseconds(duration time.Duration) uint32 {
 
 func (c *call) createGroup(request *korvelv1.CreateGroupRequest) (*korvelv1.CommitResponse, error) {
 	var admission *group.Admission
-	err := c.ordinaryWorkers.runTask(func() (err error) {
-		admission, err = c.admitter.AdmitCreation(c.id, c.caller.User, request)
-		return err
+	err := c.ordinaryWorkers.runTask(func() error {
+		return c.readSnapshot(func(view *group.View) (err error) {
+			admission, err = c.admitter.AdmitCreation(c.id, c.caller.User, request, view.GetClock())
+			return err
+		})
 	})
 	if err != nil {
 		return nil, err
 	}
-	response, head := &korvelv1.CommitResponse{}, uint64(0)
+	response, exists := &korvelv1.CommitResponse{}, false
 	if err = c.prepareJoins(admission.Joins); err == nil {
 		response.Sequence, err = c.proposeAdmission(admission)
 	} else if isRefusal(err) {
-		response.Sequence, err = c.refuseAttempt(0, admission.Next.Row.AttemptHash, admission, err)
+		response.Sequence, err = c.refuseAttempt(0, group.BuildIntentID(admission.Command), admission, err)
 	}
 	if !errors.Is(err, group.ErrConflict) {
 		return response, err
 	}
-	if err := c.readState(func(view *group.View) error { _, head = view.GetPosition(c.id); return nil }); err != nil {
+	if err := c.readSnapshot(func(view *group.View) error { exists = view.GetGroup(c.id) != nil; return nil }); err != nil {
 		return nil, err
 	}
-	if head != 0 {
+	if exists {
 		return nil, korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS, "group %x already exists", c.id)
 	}
 	return nil, korvelv1.Errorf(korvelv1.Error_STALE_CREDENTIAL, "the account has cancelled this attempt to create group %x", c.id)
@@ -293,8 +308,8 @@ func (c *call) createGroup(request *korvelv1.CreateGroupRequest) (*korvelv1.Comm
 // loadMembership returns the row of a user who has a leaf or may rejoin, and the current epoch.
 func (c *call) loadMembership(user string) (member *grouppb.Member, epoch *group.Epoch, err error) {
 	var number uint64
-	err = c.readState(func(view *group.View) (err error) {
-		number, _ = view.GetPosition(c.id)
+	err = c.readSnapshot(func(view *group.View) (err error) {
+		number = view.GetGroup(c.id).GetEpoch()
 		member, err = view.GetEntitledMember(c.id, user)
 		return err
 	})

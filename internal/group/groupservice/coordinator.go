@@ -26,8 +26,16 @@ type coordinator struct {
 	// changed, if not nil, is closed once schedule.Version differs from version.
 	changed chan struct{}
 	version uint64
+	// lockCount is the number of acquisitions of the lock.
+	lockCount uint64
 	// referenceCount is guarded by the mutex of the coordinatorSet.
 	referenceCount int
+}
+
+// Lock also counts the acquisition.
+func (c *coordinator) Lock() {
+	c.Mutex.Lock()
+	c.lockCount++
 }
 
 // Unlock also wakes the waiting requests if the schedule has changed.

@@ -28,7 +28,7 @@ func (c *epochCache) storeEpoch(id group.ID, epoch *group.Epoch) {
 	}
 }
 
-// loadEpoch returns an applied epoch of the group. Its Row.GroupInfo may have been replaced since.
+// loadEpoch returns an applied epoch of the group.
 func (c *call) loadEpoch(number uint64) (*group.Epoch, error) {
 	if epoch := c.epochs.getNewestEpoch(c.id); epoch != nil && epoch.Public.Epoch() == number {
 		return epoch, nil

@@ -2,6 +2,7 @@ package groupservice
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,94 +15,139 @@ import (
 const (
 	maxReportsPerCall = 1024
 	outboxRetryDelay  = 100 * time.Millisecond
+	// acknowledgementInterval is the period at which delivered rows are deleted. A new leader
+	// repeats the reports of the others, which accounts ignore.
+	acknowledgementInterval = time.Second
 )
 
-// outbox tracks the delivery of reports. A destination has a goroutine only while it has reports.
-// There is no batching delay: the reports queued during one call form the next.
+// outbox delivers the membership reports of one leadership term. Each account shard has a queue, so
+// that an unavailable one delays no other. There is no batching delay: the reports queued during
+// one call form the next.
 type outbox struct {
-	mutex sync.Mutex
-	// ctx and queues are nil unless runOutbox is running.
+	*service
 	ctx     context.Context
-	queues  map[shard.ID]*outboxQueue
 	senders sync.WaitGroup
+
+	mutex sync.Mutex
+	// queues has the destinations that have undelivered reports. Each has a goroutine.
+	queues map[shard.ID]*outboxQueue
+	// lastID is the newest known row.
+	lastID uint64
 }
 
 type outboxQueue struct {
-	isSending, hasReports bool
-	// deliveredID belongs to the sending goroutine.
+	// deliveredID is a row up to which the destination has all its reports.
 	deliveredID uint64
+	reports     []*servicepb.MembershipReport
+	// needsScan is set when reports is incomplete: in a new term, and after it overflowed.
+	needsScan bool
 }
 
 func (s *service) runOutbox(ctx context.Context) {
-	o := &s.outbox
+	o := &outbox{service: s, ctx: ctx, queues: map[shard.ID]*outboxQueue{}}
+	// After a failure, rows of earlier terms are deleted together with the next row.
+	_ = s.readSnapshot(func(view *group.View) error { o.lastID = view.GetLastOutboxID(); return nil })
 	o.mutex.Lock()
-	o.ctx, o.queues = ctx, map[shard.ID]*outboxQueue{}
+	s.outbox.Store(o)
+	for _, destination := range s.router.Layout().ListShards(shard.KindAccount) {
+		o.startQueue(destination, &outboxQueue{needsScan: true})
+	}
 	o.mutex.Unlock()
-	s.wakeOutbox(s.router.Layout().ListShards(shard.KindAccount))
-	<-ctx.Done()
-	o.mutex.Lock()
-	o.ctx, o.queues = nil, nil
+	o.runAcknowledgements()
+	o.mutex.Lock() // After this critical section, enqueueReports starts no goroutine.
+	s.outbox.Store(nil)
 	o.mutex.Unlock()
 	o.senders.Wait()
 }
 
-func (s *service) wakeOutbox(destinations []shard.ID) {
-	o := &s.outbox
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	ctx := o.ctx
-	if ctx == nil {
+func (o *outbox) startQueue(destination shard.ID, queue *outboxQueue) {
+	o.queues[destination] = queue
+	o.senders.Go(func() { o.drainQueue(destination, queue) })
+}
+
+// enqueueReports receives each new row, in order. o may be nil.
+func (o *outbox) enqueueReports(outboxID uint64, reports []*servicepb.MembershipReport) {
+	if o == nil {
 		return
 	}
-	for _, destination := range destinations {
-		if o.queues[destination] == nil {
-			o.queues[destination] = &outboxQueue{}
-		}
-		queue := o.queues[destination]
-		if queue.hasReports = true; !queue.isSending {
-			queue.isSending = true
-			o.senders.Go(func() { s.drainOutbox(ctx, destination, queue) })
-		}
-	}
-}
-
-func (s *service) drainOutbox(ctx context.Context, destination shard.ID, queue *outboxQueue) {
-	for hasMore := false; ctx.Err() == nil && (hasMore || s.outbox.takeWakeup(queue)); {
-		var err error
-		if hasMore, err = s.deliverReports(ctx, destination, queue); err != nil {
-			s.config.Logger.Debug("membership reports not delivered", "shard", s.replica.ShardID(), "destination", destination, "error", err)
-			hasMore = shard.SleepContext(ctx, outboxRetryDelay)
-		}
-	}
-}
-
-func (o *outbox) takeWakeup(queue *outboxQueue) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	queue.isSending, queue.hasReports = queue.hasReports, false
-	return queue.isSending
+	if o.ctx.Err() != nil {
+		return
+	}
+	for _, report := range reports {
+		destination := servicepb.LocateAccount(o.router.Layout(), report.User)
+		queue := o.queues[destination]
+		if queue == nil {
+			queue = &outboxQueue{deliveredID: outboxID - 1}
+			o.startQueue(destination, queue)
+		}
+		if len(queue.reports) < maxReportsPerCall {
+			queue.reports = append(queue.reports, report)
+		} else {
+			queue.needsScan = true
+		}
+	}
+	o.lastID = max(o.lastID, outboxID)
 }
 
-// deliverReports sends one batch. The next batch does not wait for its deletion: if that fails,
-// the next leader repeats the reports, which accounts ignore.
-func (s *service) deliverReports(ctx context.Context, destination shard.ID, queue *outboxQueue) (hasMore bool, err error) {
-	var reports *servicepb.MembershipReports
-	acknowledge := &grouppb.AcknowledgeReports{AccountShard: uint32(destination)}
-	err = s.readState(func(view *group.View) error {
-		reports, acknowledge.OutboxIds = view.ReadOutbox(destination, queue.deliveredID, maxReportsPerCall)
-		return nil
-	})
-	if err != nil || len(acknowledge.OutboxIds) == 0 {
-		return false, err
+func (o *outbox) drainQueue(destination shard.ID, queue *outboxQueue) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for queue.needsScan || len(queue.reports) > 0 {
+		batch, lastID := *queue, o.lastID
+		queue.reports, queue.needsScan = nil, false
+		o.mutex.Unlock()
+		lastID, hasMore, err := o.deliverBatch(destination, batch, lastID)
+		if err != nil {
+			o.config.Logger.Debug("membership reports not delivered", "shard", o.replica.ShardID(), "destination", destination, "error", err)
+			shard.SleepContext(o.ctx, outboxRetryDelay)
+			lastID, hasMore = batch.deliveredID, true
+		}
+		if o.mutex.Lock(); o.ctx.Err() != nil {
+			return
+		}
+		queue.deliveredID, queue.needsScan = lastID, queue.needsScan || hasMore
 	}
-	if _, err := servicepb.ReportMemberships.Call(ctx, s.router, destination, reports); err != nil {
-		return false, err
+	delete(o.queues, destination)
+}
+
+// deliverBatch sends the reports of batch, which end at queuedID, or the next ones in the store.
+func (o *outbox) deliverBatch(destination shard.ID, batch outboxQueue, queuedID uint64) (lastID uint64, hasMore bool, err error) {
+	if lastID = queuedID; batch.needsScan {
+		err = o.readSnapshot(func(view *group.View) error {
+			batch.reports, lastID = view.ReadOutbox(batch.deliveredID, maxReportsPerCall)
+			return nil
+		})
+		hasMore = len(batch.reports) >= maxReportsPerCall
+		batch.reports = slices.DeleteFunc(batch.reports, func(report *servicepb.MembershipReport) bool {
+			return servicepb.LocateAccount(o.router.Layout(), report.User) != destination
+		})
 	}
-	command, err := group.EncodeCommand(&grouppb.Command{Body: &grouppb.Command_AcknowledgeReports{AcknowledgeReports: acknowledge}})
-	if err != nil {
-		return false, err
+	if err == nil && len(batch.reports) > 0 {
+		_, err = servicepb.ReportMemberships.Call(o.ctx, o.router, destination, &servicepb.MembershipReports{Reports: batch.reports})
 	}
-	s.replica.ProposeAsync(ctx, command, func(any, error) {})
-	queue.deliveredID = acknowledge.OutboxIds[len(acknowledge.OutboxIds)-1]
-	return len(reports.Reports) >= maxReportsPerCall, nil
+	return lastID, hasMore, err
+}
+
+func (o *outbox) runAcknowledgements() {
+	for acknowledgedID := uint64(0); shard.SleepContext(o.ctx, acknowledgementInterval); {
+		if deliveredID := o.findDeliveredID(); deliveredID > acknowledgedID {
+			body := &grouppb.Command_AcknowledgeReports{AcknowledgeReports: &grouppb.AcknowledgeReports{OutboxId: deliveredID}}
+			if o.proposeUntilDone(o.ctx, &grouppb.Command{Body: body}) == nil {
+				acknowledgedID = deliveredID
+			}
+		}
+	}
+}
+
+// findDeliveredID returns a row up to which every destination has its reports.
+func (o *outbox) findDeliveredID() uint64 {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	deliveredID := o.lastID
+	for _, queue := range o.queues {
+		deliveredID = min(deliveredID, queue.deliveredID)
+	}
+	return deliveredID
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // headsPerRead bounds the time for which a HeadsRequest delays Apply.
-const headsPerRead = 32
+const headsPerRead = 128
 
 // serveRead confirms leadership first, so that a deposed leader never reports an old head.
 func (c *call) serveRead(request *korvelv1.Request) (*korvelv1.Response, error) {
@@ -39,7 +39,7 @@ func (c *call) serveRead(request *korvelv1.Request) (*korvelv1.Response, error) 
 func (c *call) runRead(read func() error) error {
 	workers := c.ordinaryWorkers
 	if c.caller.RevocationCount > 0 {
-		if err := c.readState(func(view *group.View) error {
+		if err := c.readSnapshot(func(view *group.View) error {
 			if member, err := view.GetEntitledMember(c.id, c.caller.User); err == nil && member.RevocationCount < c.caller.RevocationCount {
 				workers = c.refreshWorkers
 			}
@@ -51,19 +51,16 @@ func (c *call) runRead(read func() error) error {
 	return workers.runTask(read)
 }
 
-func (c *call) fetchRecords(request *korvelv1.FetchRequest) (*korvelv1.FetchResponse, error) {
-	var plan *group.FetchPlan
-	err := c.readState(func(view *group.View) (err error) {
-		plan, err = view.PlanFetch(c.id, c.caller.User, request)
-		return err
-	})
-	if err != nil {
+func (c *call) fetchRecords(request *korvelv1.FetchRequest) (response *korvelv1.FetchResponse, err error) {
+	var position group.Position
+	if err := c.useCache(func() { position = c.FindPosition(c.id) }); err != nil {
 		return nil, err
 	}
-	if plan.HasRecords() {
-		err = c.readSnapshot(plan.ReadRecords)
-	}
-	return plan.Response, err
+	err = c.readSnapshot(func(view *group.View) (err error) {
+		response, err = view.FetchRecords(c.id, c.caller.User, request, position)
+		return err
+	})
+	return response, err
 }
 
 func (c *call) getJoin(request *korvelv1.GetJoinRequest) (*korvelv1.GetJoinResponse, error) {
@@ -80,7 +77,7 @@ func (c *call) getJoin(request *korvelv1.GetJoinRequest) (*korvelv1.GetJoinRespo
 
 func (c *call) getTree(request *korvelv1.GetTreeRequest) (*korvelv1.GetTreeResponse, error) {
 	response := &korvelv1.GetTreeResponse{}
-	err := c.readState(func(view *group.View) error {
+	err := c.readSnapshot(func(view *group.View) error {
 		if err := view.CheckEpochAccess(c.id, c.caller.User, request.Epoch); err != nil {
 			return err
 		}
@@ -129,11 +126,12 @@ func (c *call) getGroupInfo(request *korvelv1.GetGroupInfoRequest) (*korvelv1.Ge
 }
 
 func (c *call) readCurrentGroupInfo(response *korvelv1.GetGroupInfoResponse) (epoch uint64, err error) {
-	err = c.readState(func(view *group.View) error {
+	err = c.readSnapshot(func(view *group.View) error {
 		if _, err := view.GetEntitledMember(c.id, c.caller.User); err != nil {
 			return err
 		}
-		epoch, response.HeadSequence = view.GetPosition(c.id)
+		position := view.GetPosition(c.id)
+		epoch, response.HeadSequence = position.Epoch, position.Head
 		row, err := view.GetEpochRow(c.id, epoch)
 		response.GroupInfo = row.GetGroupInfo()
 		return err
@@ -146,10 +144,10 @@ func (c *call) reserveForResync() (group.Turn, error) {
 	defer unlock()
 	var member *grouppb.Member
 	var memberCount int
-	err := c.readState(func(view *group.View) (err error) {
-		epoch, _ := view.GetPosition(c.id)
-		coordinator.observeEpoch(epoch)
-		memberCount = view.CountMembers(c.id)
+	err := c.readSnapshot(func(view *group.View) (err error) {
+		row := view.GetGroup(c.id)
+		coordinator.observeEpoch(row.GetEpoch())
+		memberCount = int(row.GetMemberCount())
 		member, err = view.GetEntitledMember(c.id, c.caller.User)
 		return err
 	})
@@ -166,14 +164,25 @@ func (s *service) getHeads(ctx context.Context, request *servicepb.HeadsRequest)
 	}
 	response := &servicepb.HeadsResponse{Groups: make([]*servicepb.GroupHead, 0, len(request.Topics))}
 	for topics := range slices.Chunk(request.Topics, headsPerRead) {
-		if err := s.readState(func(view *group.View) error {
-			for _, topic := range topics {
-				response.Groups = append(response.Groups, view.GetHead(topic))
-			}
-			return nil
-		}); err != nil {
+		heads, err := s.queryHeads(topics)
+		if err != nil {
 			return nil, err
 		}
+		response.Groups = append(response.Groups, heads...)
 	}
 	return response, nil
+}
+
+func (s *service) queryHeads(topics []*servicepb.Topic) ([]*servicepb.GroupHead, error) {
+	var query *group.HeadQuery
+	if err := s.useCache(func() { query = s.StartHeadQuery(topics) }); err != nil {
+		return nil, err
+	}
+	if !query.HasMisses() {
+		return query.Heads, nil
+	}
+	if err := s.readSnapshot(query.ReadMisses); err != nil {
+		return nil, err
+	}
+	return query.Heads, s.useCache(func() { s.FinishHeadQuery(query) })
 }

@@ -75,7 +75,7 @@ func (c *call) evictLeaf(request *servicepb.EvictRequest) error {
 
 // readRemoval returns a new removal if none is pending.
 func (c *call) readRemoval(user string) (member *grouppb.Member, removal *grouppb.Removal, err error) {
-	err = c.readState(func(view *group.View) error {
+	err = c.readSnapshot(func(view *group.View) error {
 		if member, removal = view.GetMember(c.id, user), view.GetRemoval(c.id, user); removal == nil {
 			removal = &grouppb.Removal{User: user}
 		}
@@ -102,7 +102,7 @@ func (c *call) cancelRejoin(request *korvelv1.CancelRejoinRequest) error {
 	}
 	_, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
-	if err := c.readState(func(view *group.View) error {
+	if err := c.readSnapshot(func(view *group.View) error {
 		if view.GetMember(c.id, c.caller.User).GetState() != korvelv1.Membership_MEMBER {
 			return group.NewNotMemberError(c.id, c.caller.User)
 		}

@@ -17,18 +17,14 @@ func (s *service) runRetention(ctx context.Context) {
 	// A record is dated up to one interval before its append.
 	retentionSeconds := uint32(min(math.Ceil(s.config.Retention.Seconds()+interval.Seconds()), math.MaxUint32))
 	var clock uint32
-	if err := s.readState(func(view *group.View) error { clock = view.GetClock(); return nil }); err != nil {
+	if err := s.readSnapshot(func(view *group.View) error { clock = view.GetClock(); return nil }); err != nil {
 		s.config.Logger.Error("retention stopped", "shard", s.replica.ShardID(), "error", err)
 		return
 	}
 	for shard.SleepContext(ctx, interval) {
 		expire := &grouppb.Expire{Clock: clock + uint32(interval/time.Second), RetentionSeconds: retentionSeconds}
-		for hasMore := true; hasMore; {
-			result, err := s.proposeCommand(ctx, &grouppb.Command{Body: &grouppb.Command_Expire{Expire: expire}})
-			if err != nil {
-				break
-			}
-			clock, hasMore = expire.Clock, result.HasMore
+		if s.proposeUntilDone(ctx, &grouppb.Command{Body: &grouppb.Command_Expire{Expire: expire}}) == nil {
+			clock = expire.Clock
 		}
 	}
 }

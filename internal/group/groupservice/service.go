@@ -9,7 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/internal/group"
@@ -34,7 +36,8 @@ type Config struct {
 	Publish func(shard.ID, []*servicepb.GroupEvent)
 	// Retention is the minimum time for which a record is kept.
 	Retention time.Duration
-	// CacheBytes bounds the node's caches: half for log heads and half for ratchet trees.
+	// CacheBytes bounds the node's caches: three quarters for log heads and members, and the
+	// rest for ratchet trees.
 	CacheBytes int
 	Logger     *slog.Logger
 }
@@ -44,6 +47,8 @@ type node struct {
 	config   Config
 	admitter *group.Admitter
 	epochs   *epochCache
+	// replicaCount includes stopped replicas until their memory is collected.
+	replicaCount *atomic.Int64
 	// Refreshes have their own workers, so that they never queue behind other work.
 	refreshWorkers, ordinaryWorkers, scanWorkers workerLimit
 }
@@ -54,7 +59,7 @@ type service struct {
 	replica      shard.Replica
 	router       shard.Router
 	coordinators coordinatorSet
-	outbox       outbox
+	outbox       atomic.Pointer[outbox]
 	events       group.EventBuffer
 }
 
@@ -64,16 +69,22 @@ func NewFactory(config Config) shard.ServiceFactory {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	shared := &node{
-		config: config, admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
-		epochs:          &epochCache{entries: group.NewCache[*group.Epoch](config.CacheBytes / 2)},
+		config: config, replicaCount: new(atomic.Int64), admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
+		epochs:          &epochCache{entries: group.NewCache[*group.Epoch](config.CacheBytes / 4)},
 		refreshWorkers:  newWorkerLimit(refreshQueueTimeout),
 		ordinaryWorkers: newWorkerLimit(ordinaryQueueTimeout), scanWorkers: newWorkerLimit(ordinaryQueueTimeout),
 	}
 	return func(replica shard.Replica, router shard.Router) shard.Service {
-		layout := router.Layout()
-		machine := group.NewMachine(layout, config.CacheBytes/2/layout.GroupShardCount)
-		return &service{node: shared, Machine: machine, replica: replica, router: router}
+		return &service{node: shared, Machine: shared.newMachine(), replica: replica, router: router}
 	}
+}
+
+// newMachine returns a state machine with an equal share of the cache.
+func (n *node) newMachine() *group.Machine {
+	n.replicaCount.Add(1)
+	machine := group.NewMachine(func() int { return n.config.CacheBytes / 4 * 3 / int(n.replicaCount.Load()) })
+	runtime.AddCleanup(machine, func(count *atomic.Int64) { count.Add(-1) }, n.replicaCount)
+	return machine
 }
 
 // HandleRequest implements shard.Service.
@@ -101,8 +112,8 @@ func (s *service) ObserveApplied(results []any) {
 	for _, untyped := range results {
 		result := untyped.(*group.Result)
 		s.events.AddResult(result)
-		if result.Effects != nil {
-			s.wakeOutbox(result.OutboxShards)
+		if result.Effects != nil && result.OutboxID != 0 {
+			s.outbox.Load().enqueueReports(result.OutboxID, result.Reports)
 		}
 	}
 	if len(s.events.Events) > 0 && s.config.Publish != nil {
@@ -149,10 +160,20 @@ func (s *service) serveDevice(request shard.Request) {
 	default:
 		c := &call{service: s, ctx: ctx, id: id, caller: input.Caller}
 		go func() {
+			growStack(0)
 			response, err := c.dispatchRequest(input.Request)
 			reply.sendResponse(s.confirmRefusal(ctx, response, err))
 		}()
 	}
+}
+
+// growStack allocates at once the stack that a request needs. Doubling it several times in the
+// middle of storage calls takes 5% of a node's CPU.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [10 << 10]byte
+	return frame[index]
 }
 
 func (c *call) dispatchRequest(request *korvelv1.Request) (*korvelv1.Response, error) {
@@ -187,12 +208,12 @@ func (s *service) confirmRefusal(ctx context.Context, response *korvelv1.Respons
 	return servicepb.NewErrorResponse(err), s.replica.ReadBarrier(ctx)
 }
 
-// readState runs a short read, which delays Apply.
-func (s *service) readState(read func(*group.View) error) error {
-	return s.replica.View(func(reader shard.Reader) error { return s.Read(reader, read) })
+// useCache runs a short access to the machine's cache, which delays Apply.
+func (s *service) useCache(access func()) error {
+	return s.replica.View(func(shard.Reader) error { access(); return nil })
 }
 
-// readSnapshot runs a read of any length.
+// readSnapshot runs a read of any length, which does not delay Apply.
 func (s *service) readSnapshot(read func(*group.View) error) error {
 	return s.replica.ViewSnapshot(func(reader shard.Reader) error { return group.ReadSnapshot(reader, read) })
 }
@@ -204,6 +225,15 @@ func (s *service) proposeCommand(ctx context.Context, command *grouppb.Command) 
 		return &group.Result{}, err
 	}
 	return unwrapResult(s.replica.Propose(ctx, encoded))
+}
+
+// proposeUntilDone repeats a command whose work is bounded until it has no more.
+func (s *service) proposeUntilDone(ctx context.Context, command *grouppb.Command) error {
+	for {
+		if result, err := s.proposeCommand(ctx, command); err != nil || !result.HasMore {
+			return err
+		}
+	}
 }
 
 func unwrapResult(untyped any, err error) (*group.Result, error) {

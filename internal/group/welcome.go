@@ -1,0 +1,84 @@
+package group
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/mls"
+)
+
+// A Welcome is stored as several Welcomes of up to recipientsPerPart recipients, so that a joiner's
+// read does not grow with their number. Only the first part has the encrypted GroupInfo.
+const recipientsPerPart = 32
+
+func buildWelcomeKey(id ID, epoch uint64, part int) []byte {
+	return binary.BigEndian.AppendUint16(welcomeTable.buildNumberKey(id, epoch), uint16(part))
+}
+
+// addWelcome requires a Welcome whose recipients are exactly the added KeyPackages.
+func (a *Admission) addWelcome(encoded []byte) error {
+	welcome := &mls.Welcome{}
+	if len(encoded) > 0 {
+		message, err := mls.ParseMessage(encoded)
+		if err != nil || message.Welcome == nil || message.Welcome.Suite != a.Next.Public.Context().Suite {
+			return convertValidationError("welcome", cmp.Or(err, errors.New("not a Welcome of the group's cipher suite")))
+		}
+		welcome = message.Welcome
+	}
+	recipients, err := a.sortRecipients(welcome.Secrets)
+	for secrets := range slices.Chunk(recipients, recipientsPerPart) {
+		welcome.Secrets = secrets
+		a.Command.WelcomeParts = append(a.Command.WelcomeParts, (&mls.Message{Welcome: welcome}).Marshal())
+		welcome.EncryptedGroupInfo = nil
+	}
+	return err
+}
+
+// sortRecipients returns one entry for each added KeyPackage, in the order of the Adds.
+func (a *Admission) sortRecipients(entries []mls.EncryptedGroupSecrets) (sorted []mls.EncryptedGroupSecrets, _ error) {
+	indexes := make(map[string]int, len(entries))
+	for index, entry := range slices.Backward(entries) {
+		indexes[string(entry.NewMember)] = index
+	}
+	for _, join := range a.Joins {
+		if join.KeyPackageRef == nil {
+			continue
+		}
+		index, found := indexes[string(join.KeyPackageRef)]
+		if !found {
+			return nil, newInvalidError("welcome has no secrets for added user %q", join.Attempt.User)
+		}
+		sorted = append(sorted, entries[index])
+	}
+	if extraCount := len(indexes) - len(sorted); extraCount > 0 {
+		return nil, newInvalidError("welcome has %d recipients that the commit does not add", extraCount)
+	}
+	return sorted, nil
+}
+
+// readWelcome returns the Welcome of join, without the other recipients' secrets.
+func (v *View) readWelcome(id ID, join *grouppb.Join) ([]byte, error) {
+	part, index := int(join.WelcomeIndex/recipientsPerPart), int(join.WelcomeIndex%recipientsPerPart)
+	welcome := v.readWelcomePart(id, join.Epoch, 0)
+	if part > 0 {
+		welcome.Secrets = v.readWelcomePart(id, join.Epoch, part).Secrets
+	}
+	if welcome.Suite == nil || index >= len(welcome.Secrets) {
+		return nil, fmt.Errorf("%w: recipient %d of the Welcome of epoch %d", ErrUnreadable, join.WelcomeIndex, join.Epoch)
+	}
+	welcome.Secrets = welcome.Secrets[index : index+1]
+	return (&mls.Message{Welcome: welcome}).Marshal(), nil
+}
+
+// readWelcomePart returns an empty Welcome if the row is unreadable.
+func (v *View) readWelcomePart(id ID, epoch uint64, part int) *mls.Welcome {
+	encoded, _ := v.reader.Get(buildWelcomeKey(id, epoch, part))
+	if message, err := mls.ParseMessage(encoded); err == nil && message.Welcome != nil {
+		return message.Welcome
+	}
+	return &mls.Welcome{}
+}
