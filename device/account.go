@@ -56,8 +56,6 @@ type account struct {
 	doneCount uint64
 	// epochsDeadline is until when the device waits for missed epochs after an inner resync.
 	epochsDeadline time.Time
-	// displacedTransfer is the unsent result of adoptSiblingResync.
-	displacedTransfer []byte
 }
 
 func (a *account) call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
@@ -204,7 +202,7 @@ func (a *account) applySyncResponse(response *korvelv1.Response) (isComplete boo
 	}
 	a.mutex.Lock()
 	if len(update.Records) > 0 && update.Records[0].Sequence > a.stored.Sequence+1 {
-		a.stored.Sequence, a.stored.InnerIsLost, a.stored.SkippedEpochId = update.Records[0].Sequence-1, true, nil
+		a.stored.Sequence, a.stored.InnerIsLost = update.Records[0].Sequence-1, true
 	}
 	a.mutex.Unlock()
 	return a.applyUpdate(update, response.Generations)

@@ -136,6 +136,29 @@ func TestRevocationAfterUndetectableMisuse(t *testing.T) {
 	}
 }
 
+// The service omits the bodies of a revoked device's records after the first MiB.
+func TestRevocationAfterTheAccountLogWasFilled(t *testing.T) {
+	h := newHarness(t)
+	laptop, colleague := h.enrolUser(), h.enrolUser()
+	phone := h.linkDevice(laptop)
+	group := h.createGroup(colleague, laptop)
+	phone.Disconnect()
+	secrets, err := laptop.ExportSecrets()
+	h.requireNoError(errors.Join(err, laptop.Close()))
+	c := &compromisedDevice{h, secrets, h.OpenSession(secrets.User, secrets.DeviceKey), group}
+	for byteCount := 0; byteCount < 1<<20+1<<12; {
+		next := c.createInnerCommit()
+		c.submitInnerCommit(next.Commit, next.GroupInfo, next.Epoch.ID(), next.Epoch.SigningPublicKey())
+		c.Inner, byteCount = next.Inner, byteCount+len(next.Commit.Marshal())
+	}
+	key := laptop.ID()
+	h.requireSuccess(c.session.Call(h.ctx, &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: key[:]}}}))
+
+	phone.Connect()
+	h.requireSuccess(phone.WatchRevocation(h.ctx, key, nil))
+	h.requireDelivery(group, colleague, phone)
+}
+
 func TestWrongExternalKeyIsReplaced(t *testing.T) {
 	h := newHarness(t)
 	laptop, colleague := h.enrolUser(), h.enrolUser()

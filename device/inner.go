@@ -33,14 +33,10 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 			d.config.Logger.Warn("KeyPackage upload is unusable", "sequence", record.Sequence, "error", err)
 		}
 	case korvelv1.AccountRecord_INNER_MESSAGE:
-		openTransfer := c.inner.OpenTransfer
-		if c.stored.IsDisplaced {
-			openTransfer = c.inner.OpenSuccessorTransfer
-		}
 		// A transfer that was sealed in an earlier inner epoch fails here, and is sent again.
-		if transfer, err := openTransfer(record.Body); err == nil {
+		if transfer, err := c.inner.OpenTransfer(record.Body); err == nil {
 			d.keyring.ApplyTransfer(transfer)
-			c.stored.OwesEpochs, c.epochsDeadline, c.displacedTransfer = false, time.Time{}, nil
+			c.stored.OwesEpochs, c.epochsDeadline = false, time.Time{}
 		}
 	}
 	return nil
@@ -54,25 +50,17 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 			c.ownRemovalCount = c.credential.RevocationCount
 		}
 		return err
+	} else if c.stored.InnerIsLost {
+		return nil
 	}
 	message, err := mls.ParseMessage(record.Body)
 	if err != nil {
-		return err
+		// The service omits the bodies of a revoked device that filled the log.
+		c.skipInnerCommit(record, err)
+		return nil
 	}
 	if message.Public == nil || message.Public.Epoch < c.inner.Group().Epoch() {
 		// A linked device starts reading before the commit that added it.
-		return nil
-	}
-	isResync := message.Public.Sender.Type == mls.SenderNewMemberCommit
-	if isResync && bytes.Equal(record.DeviceKey, id[:]) {
-		if !c.stored.InnerIsLost && c.inner.Group().Tree().MemberCount() > 1 {
-			c.epochsDeadline = time.Now().Add(missedEpochsTimeout)
-		}
-		// Another copy of the store made it. Resyncing at once would displace that copy, without end.
-		c.stored.InnerIsLost, c.stored.IsDisplaced = true, true
-	}
-	if c.stored.InnerIsLost {
-		c.skipInnerCommit(record)
 		return nil
 	}
 	transition, err := c.inner.ProcessCommit(message)
@@ -84,11 +72,11 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 		// A resync would join the forged group, so the device refuses to pass this record.
 		return err
 	case err != nil:
-		c.device.config.Logger.Warn("inner commit is unusable", "sequence", record.Sequence, "error", err)
-		c.skipInnerCommit(record)
+		c.skipInnerCommit(record, err)
 		return nil
-	case isResync:
-		return c.adoptSiblingResync(transition, record)
+	case message.Public.Sender.Type == mls.SenderNewMemberCommit:
+		c.stored.OwesEpochs = true
+		return c.adoptTransition(transition, record)
 	}
 	if err = c.adoptTransition(transition, record); c.credential.RevocationCount > previousCount {
 		devices, _ := c.inner.Devices()
@@ -117,7 +105,7 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 		a.stored.InnerGroup = encoded
 	}
 	a.inner = transition.Inner
-	a.stored.PendingTransition, a.stored.InnerIsLost, a.stored.IsDisplaced = nil, false, false
+	a.stored.PendingTransition, a.stored.InnerIsLost = nil, false
 	a.trimRevokedKeys()
 	if epoch != nil {
 		d.keyring.AddEpoch(epoch)
@@ -160,7 +148,7 @@ func (a *account) hasCurrentCredential() bool {
 }
 
 func (a *account) needsInnerWork() bool {
-	isNeeded := !a.hasCurrentCredential() || !a.stored.IsDisplaced && (a.stored.InnerIsLost || a.stored.OwesEpochs)
+	isNeeded := !a.hasCurrentCredential() || a.stored.InnerIsLost || a.stored.OwesEpochs
 	return isNeeded && !a.device.config.DisableRefresh
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"korvel.example/korvel/credential"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -18,39 +17,21 @@ import (
 const missedEpochsTimeout = 5 * time.Second
 
 // skipInnerCommit passes an inner commit that the device cannot process.
-func (a *account) skipInnerCommit(record *korvelv1.AccountRecord) {
+func (a *account) skipInnerCommit(record *korvelv1.AccountRecord, cause error) {
+	a.device.config.Logger.Warn("inner commit is unusable", "sequence", record.Sequence, "error", cause)
 	a.stored.InnerIsLost = true
-	if issued, err := credential.Parse(record.Credential); err == nil {
-		a.stored.SkippedEpochId = issued.EpochID
-	}
 }
 
-// adoptSiblingResync is adoptTransition for a sibling's resync. If a copy of that sibling's store is
-// running, the resync has displaced it. It gets the new derivation epoch sealed in the previous inner
-// epoch, whose devices are the same, so that it need not resync and displace the first in turn.
-func (a *account) adoptSiblingResync(transition *virtualclient.Transition, record *korvelv1.AccountRecord) (err error) {
-	previous := a.inner
-	if err := a.adoptTransition(transition, record); err != nil {
-		return err
-	}
-	a.stored.OwesEpochs = true
-	a.displacedTransfer, err = previous.SealSuccessorTransfer(a.device.keyring.BeginTransfer())
-	return err
-}
-
-// sendOwedEpochs sends the derivation epochs to a sibling that resynced, and to its displaced copy.
+// sendOwedEpochs sends the derivation epochs to a sibling, or a copy of this device, that resynced.
 func (a *account) sendOwedEpochs(ctx context.Context) (err error) {
-	var transfer []byte
+	request := &korvelv1.InnerMessageRequest{}
 	a.mutex.Lock()
-	displacedTransfer := a.displacedTransfer
-	if a.displacedTransfer = nil; a.stored.OwesEpochs && a.hasCurrentCredential() {
-		transfer, err = a.inner.SealTransfer(a.device.keyring.BeginTransfer())
+	if a.stored.OwesEpochs && a.hasCurrentCredential() {
+		request.Message, err = a.inner.SealTransfer(a.device.keyring.BeginTransfer())
 	}
 	a.mutex.Unlock()
-	for _, message := range [][]byte{displacedTransfer, transfer} {
-		if request := (&korvelv1.InnerMessageRequest{Message: message}); message != nil && err == nil {
-			_, err = a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_InnerMessage{InnerMessage: request}})
-		}
+	if request.Message != nil {
+		_, err = a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_InnerMessage{InnerMessage: request}})
 	}
 	if err != nil {
 		return err
@@ -77,7 +58,7 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	transition, err := virtualclient.ResyncInnerGroup(info, tree, a.device.key)
+	transition, err := readLocked(a, func() *virtualclient.InnerGroup { return a.inner }).Resync(info, tree, a.device.key)
 	if err != nil {
 		return err
 	}
@@ -112,7 +93,7 @@ func (a *account) syncEpochs(ctx context.Context) error {
 	if err := errors.Join(a.sync(ctx), a.waitForEpochs(ctx)); err != nil {
 		return err
 	}
-	needsResync := func() bool { return a.stored.InnerIsLost && a.device.keyring.FindEpoch(a.stored.SkippedEpochId) == nil }
+	needsResync := func() bool { return a.stored.InnerIsLost }
 	if readLocked(a, needsResync) && !a.device.config.DisableRefresh {
 		if err := a.operationMutex.lock(ctx); err != nil {
 			return err

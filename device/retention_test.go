@@ -69,17 +69,31 @@ func TestStoreCannotDecryptAProcessedMessage(t *testing.T) {
 	}
 }
 
-func TestDerivationEpochsStayBoundedForTwoYears(t *testing.T) {
+func TestStoreStaysBoundedForTwoYears(t *testing.T) {
 	h := newHarness(t)
 	phone, member := h.enrolUser(func(config *device.Config) { config.SelfUpdateInterval = 0 }), h.enrolUser()
+	tablet := h.linkDevice(phone)
 	group := h.createGroup(phone, member)
+	var maxBytesByYear [2]int64
 	for week := range 104 {
 		h.requireNoError(phone.AdvanceEpochAges(h.ctx, 7*24*time.Hour))
 		h.requireSuccess(phone.UpdateLeaf(h.ctx, group))
-		// An epoch is current for 4 weeks, and its KeyPackages are then kept for 13 more.
-		if epochCount, _ := h.measureStore(phone.Config.Store, "keyring/"); epochCount > 7 || week > 26 && epochCount < 2 {
-			t.Fatalf("the store has %d derivation epochs in week %d, expected 2 to 7", epochCount, week)
+		for _, sender := range []*fixture.Device{tablet, member} {
+			h.requireSuccess(sender.UpdateLeaf(h.ctx, group))
+			h.requireSuccess(sender.Send(h.ctx, group, []byte("text")))
+			h.requireNoError(phone.Acknowledge(h.receiveEvent(phone, device.EventMessage)))
 		}
+		h.requireNoError(phone.Sync(h.ctx))
+		// An epoch is current for 4 weeks, and its KeyPackages are then kept for 13 more.
+		if epochCount, _ := h.measureStore(phone.Config.Store, "keyring/"); epochCount > 7 || week > 26 && epochCount < 3 {
+			t.Fatalf("the store has %d derivation epochs in week %d, expected 3 to 7", epochCount, week)
+		}
+		_, byteCount := h.measureStore(phone.Config.Store, "")
+		maxBytesByYear[week/52] = max(maxBytesByYear[week/52], byteCount)
+	}
+	// One retained secret in each week would add 1,664 bytes.
+	if maxBytesByYear[1] > maxBytesByYear[0]+1000 {
+		t.Errorf("the largest store of each year has %v bytes", maxBytesByYear)
 	}
 	h.requireDelivery(group, phone, member)
 }

@@ -29,14 +29,20 @@ read that group's backlog.
 - **A certified but false credential stopped the account log.** The service certifies the epoch that a committer claims.
   The first version returned an error on a mismatch, so a thief could have kept its siblings from ever reading the
   revocation. Found in review. Such a commit is now applied without a credential, and the device commits again.
-- **Two copies of one store displaced each other without end.** Each resynced in the inner group to get the other's
-  epoch. The third sibling sent it, but had already deleted the generation in question, so the copy resynced the outer
-  group too, and the other copy repeated this. Resyncing lazily did not help, nor did retrying the resync. What did: the
-  third sibling seals the new epoch under the previous inner epoch as soon as it applies the resync, and the displaced
-  copy waits for that. Messages sent before the first resync are still a gap, the price of deleting consumed secrets.
+- **Two copies of one store displaced each other without end.** See [store-copies.md](store-copies.md).
 - **One ordered write queue delayed the report itself.** With about 90 sibling processes on one disk, the inner commit
   waited 21 to 38 s behind queued group states. It is now written ahead of the queue, under its own key. If that takes
   over 150 ms, the report goes without it. Batches that nobody waits for are delayed by ten times the previous write's
   duration. The three changes were not measured separately.
 - **A membership that began and ended while the device was offline left no trace.** The join reply now names the previous
   removal, and the device reports a gap.
+- **That gap missed a Remove and Add in one commit**, which ends no membership, so the messages before it vanished. Following
+  only the latest join also turned readable messages into a gap whenever a sibling had resynced. The group now keeps a
+  user's last 7 joins, and a device starts at the earliest that it has missed.
+- **A Remove and Add in one commit could lower the credential epoch (I3)**, because pooled KeyPackages are older than the
+  leaf. Refusing that alone would have made such a repair impossible. Emptying the pool at each inner commit would waste
+  it. So a claim can name a minimum epoch, and the last-resort package is replaced after each inner commit.
+- **Nobody called the repair of a wrong `external_pub`.** Polling would add reads to every commit, and the request that
+  replaced a GroupInfo left no record, so it could undo a repair unnoticed. That request is deleted. Each commit record
+  carries the key (34 bytes), about 16 members verify it, and one that finds it wrong commits. That commit yields to
+  reservations like any other. If no member repairs it first, a resync still completes the revocation.

@@ -23,8 +23,9 @@ var (
 	// innerExtensions advertises the component in a leaf and requires it in a GroupContext.
 	innerExtensions = outerLeafExtensions.WithListedComponent(mls.ComponentSafeAAD, ComponentID)
 
-	// newEpochAAD is the SafeAAD of a commit whose only action is new_derivation_epoch.
-	newEpochAAD = mls.Components{{ID: ComponentID, Data: wire.AppendVector(nil, []byte{actionNewDerivationEpoch})}}.Marshal()
+	// newEpochItems is the SafeAAD of a commit whose only action is new_derivation_epoch.
+	newEpochItems = mls.Components{{ID: ComponentID, Data: wire.AppendVector(nil, []byte{actionNewDerivationEpoch})}}
+	newEpochAAD   = newEpochItems.Marshal()
 )
 
 // InnerConfig returns the leaf rules of an inner group (I1): a leaf's identity
@@ -166,37 +167,14 @@ func newDeviceRemoval(tree *mls.Tree, device []byte) (*mls.Proposal, error) {
 	return mls.NewRemoveProposal(index), nil
 }
 
-// ResyncInnerGroup creates an external commit that replaces the device's own
-// leaf. A nil tree selects the ratchet_tree extension of info. The device has
-// missed derivation epochs; a sibling sends them with SealTransfer.
-func ResyncInnerGroup(info *mls.GroupInfo, tree *mls.Tree, deviceKey ed25519.PrivateKey) (*Transition, error) {
-	leaf, err := buildInnerLeaf(deviceKey)
-	if err != nil {
-		return nil, err
-	}
-	if err := checkInnerSuite(info.Context.Suite); err != nil {
-		return nil, err
-	}
-	public, err := mls.NewPublicGroup(innerConfig, info, tree)
-	if err != nil {
-		return nil, err
-	}
-	removal, err := newDeviceRemoval(public.Tree(), leaf.SignatureKey.Public)
-	if err != nil {
-		return nil, err
-	}
-	result, err := public.CommitExternally(mls.ExternalCommitOptions{Leaf: leaf, Proposals: []*mls.Proposal{removal}, AuthenticatedData: newEpochAAD})
-	if err != nil {
-		return nil, err
-	}
-	return newOwnTransition(result)
-}
-
-// ProcessCommit applies another sibling's commit. It returns mls.ErrRemoved if
-// the commit removes the device, and mls.ErrMissingSecret if a copy of this
-// device made it, in which case the device must call ResyncInnerGroup.
+// ProcessCommit applies another sibling's commit, or a Resync by a copy of this
+// device. It returns mls.ErrRemoved if the commit removes the device, and
+// mls.ErrMissingSecret for any other commit by a copy, after which the device
+// must call Resync.
 func (g *InnerGroup) ProcessCommit(commit *mls.Message) (*Transition, error) {
-	group, summary, err := g.group.ProcessCommit(commit, mls.ProcessOptions{})
+	group, summary, err := g.group.ProcessCommit(commit, mls.ProcessOptions{
+		OwnLeafSecrets: func(*mls.LeafNode, bool) (*mls.LeafSecrets, error) { return g.openResyncSeed(commit) },
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package virtualclient
 import (
 	"bytes"
 	"crypto/ed25519"
-	"math"
 	"testing"
 
 	"korvel.example/korvel/mls"
@@ -47,10 +46,10 @@ func TestResyncedSiblingReceivesMissedEpoch(t *testing.T) {
 	_, shared := phone.joinPeerGroup()
 	missed := phone.commitInner(t, InnerChange{}, laptop)
 	commit := phone.commitOuter(shared)
-	_, err := ResyncInnerGroup(missed.GroupInfo, nil, newTestDevice().key)
+	_, err := tablet.inner.Resync(missed.GroupInfo, nil, newTestDevice().key)
 	requireError(t, err, ErrUnauthorizedCommit)
 
-	resync := tablet.applyTransition(t, mustSucceed(ResyncInnerGroup(missed.GroupInfo, nil, tablet.key)))
+	resync := tablet.applyTransition(t, mustSucceed(tablet.inner.Resync(missed.GroupInfo, nil, tablet.key)))
 	phone.applyTransition(t, mustSucceed(phone.inner.ProcessCommit(resync.Commit)))
 	_, err = tablet.keyring.ProcessCommit(shared, commit.Message, nil)
 	requireError(t, err, ErrUnknownEpoch)
@@ -69,25 +68,38 @@ func TestResyncedSiblingReceivesMissedEpoch(t *testing.T) {
 func TestTransferOmitsEpochsThatARemovedDeviceMustNotLearn(t *testing.T) {
 	laptop, phone, _ := createSiblings(t)
 	previous := phone.inner
-	successor := phone.commitInner(t, InnerChange{}).Epoch
 	removal := phone.commitInner(t, InnerChange{Remove: []ed25519.PublicKey{laptop.getPublicKey()}}).Epoch
-	// openTransfer without a limit reads everything that the ciphertext contains.
-	laptop.keyring.ApplyTransfer(mustSucceed(laptop.inner.openTransfer(mustSucceed(previous.SealTransfer(phone.keyring.BeginTransfer())), math.MaxUint64)))
-	if laptop.keyring.FindEpoch(successor.ID()) != nil {
+	// OpenTransfer fails if the ciphertext contains a later epoch.
+	laptop.keyring.ApplyTransfer(mustSucceed(laptop.inner.OpenTransfer(mustSucceed(previous.SealTransfer(phone.keyring.BeginTransfer())))))
+	if laptop.keyring.FindEpoch(removal.ID()) != nil {
 		t.Fatal("SealTransfer included the next epoch")
-	}
-	sealed := mustSucceed(previous.SealSuccessorTransfer(phone.keyring.BeginTransfer()))
-	_, err := laptop.inner.OpenTransfer(sealed)
-	requireError(t, err, ErrMalformed)
-	laptop.keyring.ApplyTransfer(mustSucceed(laptop.inner.OpenSuccessorTransfer(sealed)))
-	if laptop.keyring.FindEpoch(successor.ID()) == nil || laptop.keyring.FindEpoch(removal.ID()) != nil {
-		t.Fatal("SealSuccessorTransfer did not end with the next epoch")
 	}
 }
 
-func TestCloneCannotProcessUnstoredInnerCommit(t *testing.T) {
-	_, phone, _ := createSiblings(t)
-	_, err := phone.inner.ProcessCommit(mustSucceed(phone.inner.Commit(InnerChange{})).Commit)
+func TestOnlyTheReplacedCopyFollowsAResync(t *testing.T) {
+	_, phone, tablet := createSiblings(t)
+	clone := phone.inner
+	update := phone.commitInner(t, InnerChange{}, tablet)
+	_, err := clone.ProcessCommit(update.Commit)
+	requireError(t, err, mls.ErrMissingSecret)
+
+	resync := mustSucceed(clone.Resync(update.GroupInfo, nil, phone.key))
+	for _, follower := range []*InnerGroup{phone.inner, tablet.inner} {
+		if epoch := mustSucceed(follower.ProcessCommit(resync.Commit)).Epoch; !bytes.Equal(epoch.ID(), resync.Epoch.ID()) {
+			t.Fatalf("epoch_id is %x, expected %x", epoch.ID(), resync.Epoch.ID())
+		}
+	}
+	for _, other := range []*InnerGroup{clone, tablet.inner} {
+		_, err = other.openResyncSeed(resync.Commit)
+		requireError(t, err, mls.ErrDecrypt)
+	}
+}
+
+func TestResyncOfTheOwnLeafExcludesAPassiveCopy(t *testing.T) {
+	_, phone, tablet := createSiblings(t)
+	lost := phone.inner
+	update := tablet.commitInner(t, InnerChange{}, phone)
+	_, err := phone.inner.ProcessCommit(mustSucceed(lost.Resync(update.GroupInfo, nil, phone.key)).Commit)
 	requireError(t, err, mls.ErrMissingSecret)
 }
 

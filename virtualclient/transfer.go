@@ -73,18 +73,8 @@ func (k *Keyring) ImportGroup(transferred *TransferredGroup, tree *mls.Tree) (*m
 // Derivation epochs later than g are omitted. After a crash a keyring can be
 // ahead of g, and a later epoch may be one that removed a member of g.
 func (g *InnerGroup) SealTransfer(transfer *Transfer) ([]byte, error) {
-	return g.sealTransfer(transfer, g.group.Epoch())
-}
-
-// SealSuccessorTransfer is SealTransfer, but includes the derivation epoch of the
-// next inner epoch. The caller has checked that its commit removed no device.
-func (g *InnerGroup) SealSuccessorTransfer(transfer *Transfer) ([]byte, error) {
-	return g.sealTransfer(transfer, g.group.Epoch()+1)
-}
-
-func (g *InnerGroup) sealTransfer(transfer *Transfer, maxEpoch uint64) ([]byte, error) {
 	permitted := *transfer
-	permitted.epochs = slices.DeleteFunc(slices.Clone(transfer.epochs), func(epoch *Epoch) bool { return epoch.number > maxEpoch })
+	permitted.epochs = slices.DeleteFunc(slices.Clone(transfer.epochs), func(epoch *Epoch) bool { return epoch.number > g.group.Epoch() })
 	salt := innerSuite.RandomSecret()
 	key, nonce, err := g.deriveTransferKey(salt)
 	if err != nil {
@@ -100,15 +90,6 @@ func (g *InnerGroup) sealTransfer(transfer *Transfer, maxEpoch uint64) ([]byte, 
 // OpenTransfer reverses SealTransfer. It returns mls.ErrWrongEpoch unless g is
 // in the epoch in which the transfer was sealed.
 func (g *InnerGroup) OpenTransfer(data []byte) (*Transfer, error) {
-	return g.openTransfer(data, g.group.Epoch())
-}
-
-// OpenSuccessorTransfer reverses SealSuccessorTransfer and SealTransfer.
-func (g *InnerGroup) OpenSuccessorTransfer(data []byte) (*Transfer, error) {
-	return g.openTransfer(data, g.group.Epoch()+1)
-}
-
-func (g *InnerGroup) openTransfer(data []byte, maxEpoch uint64) (*Transfer, error) {
 	type sealedTransfer struct {
 		epoch            uint64
 		salt, ciphertext []byte
@@ -131,7 +112,7 @@ func (g *InnerGroup) openTransfer(data []byte, maxEpoch uint64) (*Transfer, erro
 	if err != nil {
 		return nil, fmt.Errorf("%w: sealed transfer: %w", mls.ErrDecrypt, err)
 	}
-	return parseTransfer(plaintext, maxEpoch)
+	return parseTransfer(plaintext, g.group.Epoch())
 }
 
 func (g *InnerGroup) deriveTransferKey(salt []byte) (key, nonce []byte, err error) {

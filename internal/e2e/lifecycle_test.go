@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
@@ -22,22 +21,6 @@ func (s *scenario) sumEpochs() (sum uint64) {
 		sum += state.Epoch
 	}
 	return sum
-}
-
-// withGenerationCheck fails the test if the devices that share the option use a generation twice.
-func (s *scenario) withGenerationCheck() option {
-	var used sync.Map
-	return func(config *device.Config) {
-		config.Observe = func(observation device.Observation) {
-			if observation.Kind != device.ObservedGeneration {
-				return
-			}
-			key := fmt.Sprintf("%x/%d/%d", observation.EpochID, observation.OperationType, observation.Generation)
-			if _, isReused := used.LoadOrStore(key, true); isReused {
-				s.t.Errorf("generation %s was used twice", key)
-			}
-		}
-	}
 }
 
 func TestLinkingCommitsOnlyWhereTheNewDeviceSends(t *testing.T) {
@@ -59,37 +42,6 @@ func TestRecoveryRejoinsEveryGroup(t *testing.T) {
 	s.createGroups(20)
 	s.stealLaptop()
 	s.verifyRevocation(s.startDevice(device.Recover, s.user, "replacement", nil))
-}
-
-func TestRestoredAndClonedDevicesConverge(t *testing.T) {
-	for _, isClone := range []bool{false, true} {
-		t.Run(fmt.Sprint("clone=", isClone), func(t *testing.T) {
-			s := newScenario(t, nil)
-			check := s.withGenerationCheck()
-			phone, tablet := s.linkDevice("phone", check), s.linkDevice("tablet")
-			s.createGroups(10)
-			s.requireNoError(phone.Sync(s.ctx))
-			backup := s.copyStore(phone)
-			s.verifyDelivery(phone, s.colleague)
-			s.updateLeaves(phone, 2)
-			s.verifyDelivery(phone, s.colleague)
-			siblings := []*fixture.Device{tablet, phone}
-			if !isClone {
-				s.requireNoError(phone.Close())
-				siblings = siblings[:1]
-			}
-			s.stealLaptop()
-			restored := s.openDevice("restored phone", backup, check)
-			s.requireSuccess(restored.Revoke(s.ctx, s.laptop.ID()))
-			if isClone {
-				// The phone cannot process its clone's inner Remove, and the tablet deletes each
-				// operation secret on use. What is sent before the phone has resynced is a gap.
-				s.requireSuccess(tablet.WatchRevocation(s.ctx, s.laptop.ID(), nil))
-				s.waitForAgreement(tablet, phone, restored)
-			}
-			s.verifyRevocation(append(siblings, restored)...)
-		})
-	}
 }
 
 func TestSiblingsSendAndCommitConcurrently(t *testing.T) {

@@ -45,18 +45,14 @@ type Account struct {
 	RevokedKeys [][]byte `protobuf:"bytes,14,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
 	// The device could not process an inner commit.
 	InnerIsLost bool `protobuf:"varint,15,opt,name=inner_is_lost,json=innerIsLost,proto3" json:"inner_is_lost,omitempty"`
-	// A copy of this store has replaced the device's inner leaf by a resync.
-	IsDisplaced bool `protobuf:"varint,16,opt,name=is_displaced,json=isDisplaced,proto3" json:"is_displaced,omitempty"`
 	// A device resynced in the inner group, and no sibling has sent it the epochs that it missed.
 	OwesEpochs bool `protobuf:"varint,17,opt,name=owes_epochs,json=owesEpochs,proto3" json:"owes_epochs,omitempty"`
 	// When the device first held each derivation epoch, by hexadecimal epoch_id.
 	EpochSeenUnixMs map[string]int64 `protobuf:"bytes,18,rep,name=epoch_seen_unix_ms,json=epochSeenUnixMs,proto3" json:"epoch_seen_unix_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The latest inner commit has no usable credential, so the device must make another.
 	LacksCredential bool `protobuf:"varint,19,opt,name=lacks_credential,json=lacksCredential,proto3" json:"lacks_credential,omitempty"`
-	// The epoch_id of the latest inner commit that the device could not process.
-	SkippedEpochId []byte `protobuf:"bytes,20,opt,name=skipped_epoch_id,json=skippedEpochId,proto3" json:"skipped_epoch_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -194,13 +190,6 @@ func (x *Account) GetInnerIsLost() bool {
 	return false
 }
 
-func (x *Account) GetIsDisplaced() bool {
-	if x != nil {
-		return x.IsDisplaced
-	}
-	return false
-}
-
 func (x *Account) GetOwesEpochs() bool {
 	if x != nil {
 		return x.OwesEpochs
@@ -220,13 +209,6 @@ func (x *Account) GetLacksCredential() bool {
 		return x.LacksCredential
 	}
 	return false
-}
-
-func (x *Account) GetSkippedEpochId() []byte {
-	if x != nil {
-		return x.SkippedEpochId
-	}
-	return nil
 }
 
 // Progress is the part of a group's state that is read at start.
@@ -635,7 +617,7 @@ var File_device_internal_storepb_store_proto protoreflect.FileDescriptor
 
 const file_device_internal_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"#device/internal/storepb/store.proto\x12\x13korvel.device.store\"\xe6\x06\n" +
+	"#device/internal/storepb/store.proto\x12\x13korvel.device.store\"\x99\x06\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1f\n" +
@@ -657,13 +639,11 @@ const file_device_internal_storepb_store_proto_rawDesc = "" +
 	"\x12pending_transition\x18\f \x01(\fR\x11pendingTransition\x12!\n" +
 	"\fjoin_request\x18\r \x01(\fR\vjoinRequest\x12!\n" +
 	"\frevoked_keys\x18\x0e \x03(\fR\vrevokedKeys\x12\"\n" +
-	"\rinner_is_lost\x18\x0f \x01(\bR\vinnerIsLost\x12!\n" +
-	"\fis_displaced\x18\x10 \x01(\bR\visDisplaced\x12\x1f\n" +
+	"\rinner_is_lost\x18\x0f \x01(\bR\vinnerIsLost\x12\x1f\n" +
 	"\vowes_epochs\x18\x11 \x01(\bR\n" +
 	"owesEpochs\x12^\n" +
 	"\x12epoch_seen_unix_ms\x18\x12 \x03(\v21.korvel.device.store.Account.EpochSeenUnixMsEntryR\x0fepochSeenUnixMs\x12)\n" +
-	"\x10lacks_credential\x18\x13 \x01(\bR\x0flacksCredential\x12(\n" +
-	"\x10skipped_epoch_id\x18\x14 \x01(\fR\x0eskippedEpochId\x1aB\n" +
+	"\x10lacks_credential\x18\x13 \x01(\bR\x0flacksCredential\x1aB\n" +
 	"\x14EpochSeenUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x99\x02\n" +

@@ -31,7 +31,6 @@ func (m *Account) CloneVT() *Account {
 	r.MembershipVersion = m.MembershipVersion
 	r.RevocationCount = m.RevocationCount
 	r.InnerIsLost = m.InnerIsLost
-	r.IsDisplaced = m.IsDisplaced
 	r.OwesEpochs = m.OwesEpochs
 	r.LacksCredential = m.LacksCredential
 	if rhs := m.DeviceKeySeed; rhs != nil {
@@ -88,11 +87,6 @@ func (m *Account) CloneVT() *Account {
 			tmpContainer[k] = v
 		}
 		r.EpochSeenUnixMs = tmpContainer
-	}
-	if rhs := m.SkippedEpochId; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.SkippedEpochId = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -284,15 +278,6 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.SkippedEpochId) > 0 {
-		i -= len(m.SkippedEpochId)
-		copy(dAtA[i:], m.SkippedEpochId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SkippedEpochId)))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa2
-	}
 	if m.LacksCredential {
 		i--
 		if m.LacksCredential {
@@ -335,18 +320,6 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x88
-	}
-	if m.IsDisplaced {
-		i--
-		if m.IsDisplaced {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x80
 	}
 	if m.InnerIsLost {
 		i--
@@ -852,9 +825,6 @@ func (m *Account) SizeVT() (n int) {
 	if m.InnerIsLost {
 		n += 2
 	}
-	if m.IsDisplaced {
-		n += 3
-	}
 	if m.OwesEpochs {
 		n += 3
 	}
@@ -868,10 +838,6 @@ func (m *Account) SizeVT() (n int) {
 	}
 	if m.LacksCredential {
 		n += 3
-	}
-	l = len(m.SkippedEpochId)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1480,26 +1446,6 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InnerIsLost = bool(v != 0)
-		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDisplaced", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsDisplaced = bool(v != 0)
 		case 17:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwesEpochs", wireType)
@@ -1653,40 +1599,6 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksCredential = bool(v != 0)
-		case 20:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SkippedEpochId", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SkippedEpochId = append(m.SkippedEpochId[:0], dAtA[iNdEx:postIndex]...)
-			if m.SkippedEpochId == nil {
-				m.SkippedEpochId = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

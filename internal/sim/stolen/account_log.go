@@ -77,7 +77,7 @@ func (d *Device) applyAccountRecord(record *korvelv1.AccountRecord) bool {
 		}
 	case korvelv1.AccountRecord_INNER_MESSAGE:
 		for _, held := range d.innerStates {
-			if transfer, err := held.Inner.OpenSuccessorTransfer(record.Body); err == nil {
+			if transfer, err := held.Inner.OpenTransfer(record.Body); err == nil {
 				d.keyrings[0].ApplyTransfer(transfer)
 			}
 		}

@@ -1,0 +1,40 @@
+# Running copies of one device store
+
+**Problem.** Two copies of a store share one inner leaf. An inner commit replaces that leaf with fresh keys, so the
+other copy cannot process it, and resyncs. That resync replaced the leaf again and displaced the first copy. With no
+third sibling the two never agreed (P4): a test of a phone and its clone timed out twice at 40 s.
+
+| Option | Converges | Cost | Decision |
+|---|---|---|---|
+| Resync lazily, or retry the resync | No | | Tried, failed |
+| A third sibling sends the new derivation epoch under the previous inner epoch | Only while it is online | Two stored flags; no resync heals a compromise | Was built, now deleted |
+| Encrypt every inner commit's seed to the committer's previous leaf | Yes, with no gap | A leaked backup and the log would yield every later epoch, with no visible action | Rejected |
+| The displaced copy asks its twin for the state | Yes | A request, a timeout, and a resync anyway if the twin is offline or gone | Rejected |
+| Encrypt a resync's seed to the leaf that it replaces, if another copy made that leaf | Yes | One HPKE operation; one resync by each other copy for each inner commit | Built |
+
+**Why it converges.** Call the copies that hold the current leaf its holders. A copy that is not a holder resyncs, and
+every holder can process that resync, now or when it returns. So a resync adds a holder and removes none. Only an
+ordinary inner commit removes holders, and no resync causes one, except the single Remove of a revoked device. After at
+most n-1 resyncs, n copies share a derivation epoch, take disjoint generations (I7), and follow each other's outer
+commits like any siblings. An outer commit from the epoch in between may be unreadable, because its secret is already
+deleted. That group resyncs once and reports a gap.
+
+**What a thief gains: nothing.**
+
+- A thief with another device's store has no private key of this leaf. The recipient is a leaf that this device's own
+  key signed, so the thief cannot choose it.
+- A thief with a copy of this store and a leaked log is still excluded by the device's next ordinary inner commit. It is
+  now also excluded by a resync that replaces the device's own leaf, which carries no seed. The earlier design gave it
+  that epoch.
+- A thief who uses the copied device key to resync becomes a holder. It could already do that, and siblings sent it
+  every epoch. It is now less conspicuous, because the resyncs end. Revoking the device removes all its copies.
+
+**Forward secrecy** is unchanged. The seed is encrypted to a key that every holder deletes when it applies the commit,
+exactly like a path secret.
+
+**Evidence.** `TestCopiesConvergeWithNoOtherSibling` has seven cases, with up to four copies, and requires that no
+resync follows agreement. It passed 30 consecutive runs.
+
+**Found on the way.** The service omits the bodies of a revoked device's records after 1 MiB, and the device treated the
+empty inner commit as an error to retry. A thief who made enough inner commits while the sibling was offline would have
+stopped its account log for good. The device now resyncs (`TestRevocationAfterTheAccountLogWasFilled`).
