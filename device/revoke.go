@@ -116,7 +116,8 @@ func (d *Device) readRevocation(ctx context.Context, id ID, listsPending bool) (
 // WatchRevocation waits until id is revoked and the service reports that as done (I6). It passes
 // each status, without the pending groups, to report, which may be nil.
 func (d *Device) WatchRevocation(ctx context.Context, id ID, report func(*korvelv1.RevocationStatus)) (*korvelv1.RevocationStatus, error) {
-	a, pollTimer := d.account, time.NewTimer(statusPollInterval)
+	// The service does not push a revocation that is done, so an unknown status is read at once.
+	a, pollTimer := d.account, time.NewTimer(0)
 	var reported *korvelv1.RevocationStatus
 	for {
 		changed := a.changed.getChannel()

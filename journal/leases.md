@@ -20,5 +20,8 @@ which adds a state to both sides. A gateway that is more than 16,384 revocations
 **The acknowledgement is a log entry.** Kept in the leader's memory, it would save one entry, but status could go
 back from acknowledged to recorded after a failover.
 
-**Cost.** A new leader waits 2.1 s, a term and 5% for clock rates, before it acknowledges anything. That applies
-to a planned handover too. Passing the lease table to the successor would remove it there; that is not built.
+**A new leader waited 2.1 s**, a term and 5% for clock rates, before it acknowledged anything, even after a planned
+handover. Sending the lease table to the successor would need the old leader to stop granting first, and a proof that no
+other leader came between. Instead the shard stores the set of gateways that may hold a lease: one log entry before a
+gateway's first grant and one after its last has expired. A new leader waits only until those have confirmed, which on
+the tests' simulated clock takes no time. A gateway that died with the old leader still costs the 2.1 s.

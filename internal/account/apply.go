@@ -100,6 +100,8 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		}
 	case *accountpb.Command_ConfirmLeases:
 		t.confirmLeases(body.ConfirmLeases.Cursor)
+	case *accountpb.Command_ChangeLeaseHolders:
+		t.changeLeaseHolders(body.ChangeLeaseHolders)
 	case *accountpb.Command_RecordEviction:
 		t.editAccount(body.RecordEviction.User).recordEviction(body.RecordEviction)
 	case *accountpb.Command_ExpireRows:

@@ -18,12 +18,13 @@ type table byte
 
 // Tables whose keys buildKey builds. The comments give the rest of the key and the value.
 const (
-	tableShard      table = 'S' // ShardState
-	tableAccount    table = 'A' // user: Account
-	tablePending    table = 'P' // user with a revocation that is not done: empty
-	tableLeaseFeed  table = 'F' // lease cursor: RevokedDevice
-	tableExpiry     table = 'X' // time, digest: Expiry
-	tableShardAudit table = 'U' // audit cursor: AuditEntry
+	tableShard       table = 'S' // ShardState
+	tableAccount     table = 'A' // user: Account
+	tablePending     table = 'P' // user with a revocation that is not done: empty
+	tableLeaseFeed   table = 'F' // lease cursor: RevokedDevice
+	tableLeaseHolder table = 'H' // gateway ID: LeaseHolder
+	tableExpiry      table = 'X' // time, digest: Expiry
+	tableShardAudit  table = 'U' // audit cursor: AuditEntry
 )
 
 // Tables whose keys buildUserKey builds.

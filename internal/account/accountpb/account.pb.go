@@ -835,6 +835,7 @@ type Command struct {
 	//	*Command_ConfirmLeases
 	//	*Command_RecordEviction
 	//	*Command_ExpireRows
+	//	*Command_ChangeLeaseHolders
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1024,6 +1025,15 @@ func (x *Command) GetExpireRows() *ExpireRows {
 	return nil
 }
 
+func (x *Command) GetChangeLeaseHolders() *ChangeLeaseHolders {
+	if x != nil {
+		if x, ok := x.Body.(*Command_ChangeLeaseHolders); ok {
+			return x.ChangeLeaseHolders
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -1084,6 +1094,10 @@ type Command_ExpireRows struct {
 	ExpireRows *ExpireRows `protobuf:"bytes,17,opt,name=expire_rows,json=expireRows,proto3,oneof"`
 }
 
+type Command_ChangeLeaseHolders struct {
+	ChangeLeaseHolders *ChangeLeaseHolders `protobuf:"bytes,18,opt,name=change_lease_holders,json=changeLeaseHolders,proto3,oneof"`
+}
+
 func (*Command_Enrol) isCommand_Body() {}
 
 func (*Command_RequestLink) isCommand_Body() {}
@@ -1111,6 +1125,8 @@ func (*Command_ConfirmLeases) isCommand_Body() {}
 func (*Command_RecordEviction) isCommand_Body() {}
 
 func (*Command_ExpireRows) isCommand_Body() {}
+
+func (*Command_ChangeLeaseHolders) isCommand_Body() {}
 
 // InnerTransition is an inner creation or commit that the leader has validated.
 type InnerTransition struct {
@@ -1554,6 +1570,112 @@ func (x *ConfirmLeases) GetCursor() uint64 {
 	return 0
 }
 
+// LeaseHolder is the row of a gateway that may hold a lease.
+type LeaseHolder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GatewayId     uint64                 `protobuf:"varint,1,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
+	NodeId        uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseHolder) Reset() {
+	*x = LeaseHolder{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseHolder) ProtoMessage() {}
+
+func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseHolder.ProtoReflect.Descriptor instead.
+func (*LeaseHolder) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LeaseHolder) GetGatewayId() uint64 {
+	if x != nil {
+		return x.GatewayId
+	}
+	return 0
+}
+
+func (x *LeaseHolder) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+// ChangeLeaseHolders adds a gateway before its first grant, or removes those whose grants have expired.
+type ChangeLeaseHolders struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Added             *LeaseHolder           `protobuf:"bytes,1,opt,name=added,proto3" json:"added,omitempty"`
+	RemovedGatewayIds []uint64               `protobuf:"varint,2,rep,packed,name=removed_gateway_ids,json=removedGatewayIds,proto3" json:"removed_gateway_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ChangeLeaseHolders) Reset() {
+	*x = ChangeLeaseHolders{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeLeaseHolders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeLeaseHolders) ProtoMessage() {}
+
+func (x *ChangeLeaseHolders) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeLeaseHolders.ProtoReflect.Descriptor instead.
+func (*ChangeLeaseHolders) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ChangeLeaseHolders) GetAdded() *LeaseHolder {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *ChangeLeaseHolders) GetRemovedGatewayIds() []uint64 {
+	if x != nil {
+		return x.RemovedGatewayIds
+	}
+	return nil
+}
+
 // RecordEviction states that every group with a leaf below revocation_count has the request.
 type RecordEviction struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1567,7 +1689,7 @@ type RecordEviction struct {
 
 func (x *RecordEviction) Reset() {
 	*x = RecordEviction{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1701,7 @@ func (x *RecordEviction) String() string {
 func (*RecordEviction) ProtoMessage() {}
 
 func (x *RecordEviction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1714,7 @@ func (x *RecordEviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEviction.ProtoReflect.Descriptor instead.
 func (*RecordEviction) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{18}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordEviction) GetUser() string {
@@ -1624,7 +1746,7 @@ type ExpireRows struct {
 
 func (x *ExpireRows) Reset() {
 	*x = ExpireRows{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1758,7 @@ func (x *ExpireRows) String() string {
 func (*ExpireRows) ProtoMessage() {}
 
 func (x *ExpireRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1771,7 @@ func (x *ExpireRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRows.ProtoReflect.Descriptor instead.
 func (*ExpireRows) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{19}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{21}
 }
 
 type Upload_Entry struct {
@@ -1662,7 +1784,7 @@ type Upload_Entry struct {
 
 func (x *Upload_Entry) Reset() {
 	*x = Upload_Entry{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1796,7 @@ func (x *Upload_Entry) String() string {
 func (*Upload_Entry) ProtoMessage() {}
 
 func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1903,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vlinking_key\x18\x03 \x01(\fR\n" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
-	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\"\x8f\b\n" +
+	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\"\xe7\b\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -1803,7 +1925,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x0econfirm_leases\x18\x0f \x01(\v2\x1d.korvel.account.ConfirmLeasesH\x00R\rconfirmLeases\x12I\n" +
 	"\x0frecord_eviction\x18\x10 \x01(\v2\x1e.korvel.account.RecordEvictionH\x00R\x0erecordEviction\x12=\n" +
 	"\vexpire_rows\x18\x11 \x01(\v2\x1a.korvel.account.ExpireRowsH\x00R\n" +
-	"expireRowsB\x06\n" +
+	"expireRows\x12V\n" +
+	"\x14change_lease_holders\x18\x12 \x01(\v2\".korvel.account.ChangeLeaseHoldersH\x00R\x12changeLeaseHoldersB\x06\n" +
 	"\x04body\"\xd2\x02\n" +
 	"\x0fInnerTransition\x12)\n" +
 	"\x10credential_epoch\x18\x01 \x01(\x04R\x0fcredentialEpoch\x12)\n" +
@@ -1844,7 +1967,14 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x03ref\x18\x01 \x01(\fR\x03ref\x12/\n" +
 	"\x03row\x18\x02 \x01(\v2\x1d.korvel.account.KeyPackageRowR\x03row\"'\n" +
 	"\rConfirmLeases\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"q\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"E\n" +
+	"\vLeaseHolder\x12\x1d\n" +
+	"\n" +
+	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"w\n" +
+	"\x12ChangeLeaseHolders\x121\n" +
+	"\x05added\x18\x01 \x01(\v2\x1b.korvel.account.LeaseHolderR\x05added\x12.\n" +
+	"\x13removed_gateway_ids\x18\x02 \x03(\x04R\x11removedGatewayIds\"q\n" +
 	"\x0eRecordEviction\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12 \n" +
@@ -1864,7 +1994,7 @@ func file_internal_account_accountpb_account_proto_rawDescGZIP() []byte {
 	return file_internal_account_accountpb_account_proto_rawDescData
 }
 
-var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*ShardState)(nil),                   // 0: korvel.account.ShardState
 	(*Account)(nil),                      // 1: korvel.account.Account
@@ -1884,58 +2014,62 @@ var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*Deactivate)(nil),                   // 15: korvel.account.Deactivate
 	(*Upload)(nil),                       // 16: korvel.account.Upload
 	(*ConfirmLeases)(nil),                // 17: korvel.account.ConfirmLeases
-	(*RecordEviction)(nil),               // 18: korvel.account.RecordEviction
-	(*ExpireRows)(nil),                   // 19: korvel.account.ExpireRows
-	(*Upload_Entry)(nil),                 // 20: korvel.account.Upload.Entry
-	(*v1.RevocationStatus)(nil),          // 21: korvel.v1.RevocationStatus
-	(*v1.Device)(nil),                    // 22: korvel.v1.Device
-	(*v1.Membership)(nil),                // 23: korvel.v1.Membership
-	(*servicepb.PrepareJoin)(nil),        // 24: korvel.service.PrepareJoin
-	(*servicepb.JoinAttempt)(nil),        // 25: korvel.service.JoinAttempt
-	(*servicepb.Caller)(nil),             // 26: korvel.service.Caller
-	(*v1.InnerMessageRequest)(nil),       // 27: korvel.v1.InnerMessageRequest
-	(*v1.ReserveGenerationsRequest)(nil), // 28: korvel.v1.ReserveGenerationsRequest
-	(*v1.ClaimKeyPackageRequest)(nil),    // 29: korvel.v1.ClaimKeyPackageRequest
-	(*servicepb.PrepareJoinRequest)(nil), // 30: korvel.service.PrepareJoinRequest
-	(*servicepb.MembershipReports)(nil),  // 31: korvel.service.MembershipReports
-	(*v1.GetLinkResponse)(nil),           // 32: korvel.v1.GetLinkResponse
+	(*LeaseHolder)(nil),                  // 18: korvel.account.LeaseHolder
+	(*ChangeLeaseHolders)(nil),           // 19: korvel.account.ChangeLeaseHolders
+	(*RecordEviction)(nil),               // 20: korvel.account.RecordEviction
+	(*ExpireRows)(nil),                   // 21: korvel.account.ExpireRows
+	(*Upload_Entry)(nil),                 // 22: korvel.account.Upload.Entry
+	(*v1.RevocationStatus)(nil),          // 23: korvel.v1.RevocationStatus
+	(*v1.Device)(nil),                    // 24: korvel.v1.Device
+	(*v1.Membership)(nil),                // 25: korvel.v1.Membership
+	(*servicepb.PrepareJoin)(nil),        // 26: korvel.service.PrepareJoin
+	(*servicepb.JoinAttempt)(nil),        // 27: korvel.service.JoinAttempt
+	(*servicepb.Caller)(nil),             // 28: korvel.service.Caller
+	(*v1.InnerMessageRequest)(nil),       // 29: korvel.v1.InnerMessageRequest
+	(*v1.ReserveGenerationsRequest)(nil), // 30: korvel.v1.ReserveGenerationsRequest
+	(*v1.ClaimKeyPackageRequest)(nil),    // 31: korvel.v1.ClaimKeyPackageRequest
+	(*servicepb.PrepareJoinRequest)(nil), // 32: korvel.service.PrepareJoinRequest
+	(*servicepb.MembershipReports)(nil),  // 33: korvel.service.MembershipReports
+	(*v1.GetLinkResponse)(nil),           // 34: korvel.v1.GetLinkResponse
 }
 var file_internal_account_accountpb_account_proto_depIdxs = []int32{
 	2,  // 0: korvel.account.Account.leaves:type_name -> korvel.account.Bucket
 	2,  // 1: korvel.account.Account.intents:type_name -> korvel.account.Bucket
-	21, // 2: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
-	22, // 3: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
-	21, // 4: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
-	23, // 5: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
-	24, // 6: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
-	25, // 7: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
+	23, // 2: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
+	24, // 3: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
+	23, // 4: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
+	25, // 5: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
+	26, // 6: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
+	27, // 7: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
 	6,  // 8: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
-	26, // 9: korvel.account.Command.caller:type_name -> korvel.service.Caller
+	28, // 9: korvel.account.Command.caller:type_name -> korvel.service.Caller
 	12, // 10: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
 	13, // 11: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
 	11, // 12: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
-	27, // 13: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	29, // 13: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
 	14, // 14: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
 	15, // 15: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
-	28, // 16: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	30, // 16: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
 	16, // 17: korvel.account.Command.upload:type_name -> korvel.account.Upload
-	29, // 18: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
-	30, // 19: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
-	31, // 20: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
+	31, // 18: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
+	32, // 19: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
+	33, // 20: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
 	17, // 21: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
-	18, // 22: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
-	19, // 23: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
-	4,  // 24: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	32, // 25: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	11, // 26: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	11, // 27: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	20, // 28: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	8,  // 29: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	20, // 22: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
+	21, // 23: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
+	19, // 24: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
+	4,  // 25: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	34, // 26: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	11, // 27: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	11, // 28: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	22, // 29: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	18, // 30: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	8,  // 31: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_account_accountpb_account_proto_init() }
@@ -1958,6 +2092,7 @@ func file_internal_account_accountpb_account_proto_init() {
 		(*Command_ConfirmLeases)(nil),
 		(*Command_RecordEviction)(nil),
 		(*Command_ExpireRows)(nil),
+		(*Command_ChangeLeaseHolders)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1965,7 +2100,7 @@ func file_internal_account_accountpb_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_account_accountpb_account_proto_rawDesc), len(file_internal_account_accountpb_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,6 +54,36 @@ func TestNewLeaderWaitsForInheritedLeases(t *testing.T) {
 	})
 }
 
+func TestNewLeaderNeedsOnlyTheConfirmationsOfInheritedHolders(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.renewLease(0)
+		// The second leader grants nothing, and must pass the holder on.
+		for range 2 {
+			f.cluster.ChangeLeader(accountShard)
+			advanceClock(0)
+		}
+		f.revokeLaptop(&korvelv1.RevokeRequest{}, 0)
+		grant := f.renewLease(0)
+		requireEqual(f, "acknowledged before the confirmation", f.getStatus().Acknowledged, false)
+		f.renewLease(grant.Cursor)
+		requireEqual(f, "acknowledged with no time elapsed", f.getStatus().Acknowledged, true)
+	})
+}
+
+func TestExpiredHolderIsInheritedOnlyAfterANewGrant(t *testing.T) {
+	for _, hasNewGrant := range []bool{false, true} {
+		runWithFixture(t, func(f *fixture) {
+			f.renewLease(0)
+			if advanceClock(3 * DefaultLeaseTerm); hasNewGrant {
+				f.renewLease(0)
+			}
+			f.cluster.ChangeLeader(accountShard)
+			f.revokeLaptop(&korvelv1.RevokeRequest{}, 0)
+			requireEqual(f, "acknowledged with no time elapsed", f.getStatus().Acknowledged, !hasNewGrant)
+		})
+	}
+}
+
 func TestAcknowledgementWaitsForUnavailableGroup(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.prepareJoin("group", 0, nil)

@@ -1,7 +1,9 @@
 package accountservice
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -12,12 +14,17 @@ import (
 	"korvel.example/korvel/internal/shard"
 )
 
+var errUnknownHolder = errors.New("the gateway is not a stored lease holder")
+
 // leaseTable records the leases that one leader has granted, to decide when every gateway enforces
 // a revocation (P6).
 //
 // A grant carries every revocation up to its cursor, so it delays only later ones, and only until
 // the gateway confirms them or the grant expires. A gateway that sends requests but receives no
 // reply therefore delays a revocation by one term at most.
+//
+// A gateway is stored in the shard from before its first grant until its last has expired, so a new
+// leader knows whose confirmations it needs.
 type leaseTable struct {
 	*service
 	// lifetime is the lease term with a margin of 5% for clock rates.
@@ -27,7 +34,11 @@ type leaseTable struct {
 	inheritedExpiry time.Time
 	changed         notifier
 
-	mutex   sync.Mutex
+	// removalMutex orders the removal of a holder's row before the proposal that adds it again.
+	removalMutex sync.RWMutex
+
+	mutex sync.Mutex
+	// holders is indexed by gateway ID. Each entry has a stored row.
 	holders map[uint64]*leaseHolder
 }
 
@@ -57,30 +68,94 @@ func (s *service) serveLease(request shard.Request) {
 			} else if leader == nil {
 				reply(nil, shard.ErrNotLeader)
 			} else {
-				reply(leader.leases.grantLease(request.From, input))
+				leader.leases.serveRequest(leader.ctx, request.From, input, reply)
 			}
 		})
 	})
 }
 
+// serveRequest answers a request that a quorum has confirmed. It does not block.
+func (l *leaseTable) serveRequest(ctx context.Context, node shard.NodeID, request *servicepb.LeaseRequest, reply func(*servicepb.LeaseGrant, error)) {
+	if grant, err := l.grantLease(request); !errors.Is(err, errUnknownHolder) {
+		reply(grant, err)
+		return
+	}
+	go func() { reply(l.grantFirstLease(ctx, node, request)) }()
+}
+
+func (l *leaseTable) grantFirstLease(ctx context.Context, node shard.NodeID, request *servicepb.LeaseRequest) (*servicepb.LeaseGrant, error) {
+	l.removalMutex.RLock()
+	defer l.removalMutex.RUnlock()
+	row := &accountpb.LeaseHolder{GatewayId: request.GatewayId, NodeId: uint64(node)}
+	if err := l.proposeChange(ctx, &accountpb.ChangeLeaseHolders{Added: row}); err != nil {
+		return nil, err
+	}
+	l.addHolder(row)
+	return l.grantLease(request)
+}
+
+func (l *leaseTable) proposeChange(ctx context.Context, change *accountpb.ChangeLeaseHolders) error {
+	_, err := l.proposeCommand(ctx, &accountpb.Command{Body: &accountpb.Command_ChangeLeaseHolders{ChangeLeaseHolders: change}})
+	return err
+}
+
+// addHolder adds the gateway of a stored row, with inherited before its grants of this term.
+func (l *leaseTable) addHolder(row *accountpb.LeaseHolder, inherited ...leaseGrant) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	holder := cmp.Or(l.holders[row.GatewayId], &leaseHolder{node: shard.NodeID(row.NodeId)})
+	l.holders[row.GatewayId], holder.grants = holder, append(inherited, holder.grants...)
+}
+
+// loadHolders assumes that each stored gateway has a grant that carried no revocation.
+func (l *leaseTable) loadHolders(reader shard.Reader) error {
+	for _, row := range account.ListLeaseHolders(reader) {
+		l.addHolder(row, leaseGrant{expiry: l.inheritedExpiry})
+	}
+	return nil
+}
+
+// removeIdleHolders forgets the gateways that have no grant. A row that a failure leaves behind only
+// makes the next leader wait.
+func (l *leaseTable) removeIdleHolders(ctx context.Context) error {
+	if !l.removalMutex.TryLock() {
+		return nil
+	}
+	defer l.removalMutex.Unlock()
+	change := &accountpb.ChangeLeaseHolders{}
+	l.mutex.Lock()
+	for id, holder := range l.holders {
+		if len(holder.grants) == 0 {
+			delete(l.holders, id)
+			change.RemovedGatewayIds = append(change.RemovedGatewayIds, id)
+		}
+	}
+	l.mutex.Unlock()
+	if len(change.RemovedGatewayIds) == 0 {
+		return nil
+	}
+	return l.proposeChange(ctx, change)
+}
+
 // grantLease records the grant within the View that reads its cursor, so no revocation is applied
 // between the two.
-func (l *leaseTable) grantLease(node shard.NodeID, request *servicepb.LeaseRequest) (*servicepb.LeaseGrant, error) {
+func (l *leaseTable) grantLease(request *servicepb.LeaseRequest) (*servicepb.LeaseGrant, error) {
 	return readThrough(l.replica.View, func(reader shard.Reader) (*servicepb.LeaseGrant, error) {
 		grant := account.BuildLeaseGrant(reader, request)
 		grant.TermMs = uint32(l.config.LeaseTerm.Milliseconds())
-		l.recordGrant(node, request, grant.Cursor)
+		if err := l.recordGrant(request, grant.Cursor); err != nil {
+			return nil, err
+		}
 		return grant, nil
 	})
 }
 
-func (l *leaseTable) recordGrant(node shard.NodeID, request *servicepb.LeaseRequest, cursor uint64) {
+func (l *leaseTable) recordGrant(request *servicepb.LeaseRequest, cursor uint64) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	holder := l.holders[request.GatewayId]
 	if holder == nil {
-		holder = &leaseHolder{node: node}
-		l.holders[request.GatewayId] = holder
+		return errUnknownHolder
 	}
 	if request.Cursor > holder.confirmedCursor && request.Cursor <= cursor {
 		holder.confirmedCursor = request.Cursor
@@ -88,6 +163,7 @@ func (l *leaseTable) recordGrant(node shard.NodeID, request *servicepb.LeaseRequ
 	}
 	holder.grants = slices.DeleteFunc(holder.grants, func(grant leaseGrant) bool { return grant.cursor == cursor })
 	holder.grants = append(holder.grants, leaseGrant{cursor, time.Now().Add(l.lifetime)})
+	return nil
 }
 
 // computeEnforcedCursor returns the cursor, at most headCursor, up to which every gateway enforces
@@ -95,14 +171,13 @@ func (l *leaseTable) recordGrant(node shard.NodeID, request *servicepb.LeaseRequ
 func (l *leaseTable) computeEnforcedCursor(headCursor uint64, now time.Time) (enforced uint64, laggingNodes []shard.NodeID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if now.After(l.inheritedExpiry) {
-		enforced = headCursor
-	}
-	for id, holder := range l.holders {
+	enforced = headCursor
+	for _, holder := range l.holders {
 		holder.grants = slices.DeleteFunc(holder.grants, func(grant leaseGrant) bool { return now.After(grant.expiry) })
 		if len(holder.grants) == 0 {
-			delete(l.holders, id)
-		} else if cursor := max(holder.confirmedCursor, holder.grants[0].cursor); cursor < headCursor {
+			continue
+		}
+		if cursor := max(holder.confirmedCursor, holder.grants[0].cursor); cursor < headCursor {
 			enforced, laggingNodes = min(enforced, cursor), append(laggingNodes, holder.node)
 		}
 	}
@@ -111,11 +186,17 @@ func (l *leaseTable) computeEnforcedCursor(headCursor uint64, now time.Time) (en
 
 // confirmRevocations advances the shard's confirmed cursor until ctx ends.
 func (l *leaseTable) confirmRevocations(ctx context.Context) {
+	for l.replica.View(l.loadHolders) != nil {
+		if !sleepFor(ctx, retryInterval) {
+			return
+		}
+	}
 	for ctx.Err() == nil {
 		isCurrent, err := l.advanceConfirmedCursor(ctx)
 		l.logFailure(ctx, "confirm leases", err)
 		if isCurrent {
-			l.changed.waitWithTimeout(ctx, time.Minute)
+			l.logFailure(ctx, "remove lease holders", l.removeIdleHolders(ctx))
+			l.changed.waitWithTimeout(ctx, l.lifetime)
 		} else {
 			l.changed.waitWithTimeout(ctx, retryInterval/4)
 		}
