@@ -2,9 +2,11 @@ package mls
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"sync"
+	"weak"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -17,7 +19,8 @@ import (
 // that share a Cache must have equivalent Identity and ValidateCredential
 // functions. It is safe for concurrent use.
 type Cache struct {
-	trees      *memoTable[*Tree]
+	// trees does not retain a tree that no group, commit or epoch refers to.
+	trees      *memoTable[weak.Pointer[Tree]]
 	commits    *memoTable[*commitOutcome]
 	signatures *memoTable[struct{}]
 	epochs     *memoTable[*PublicGroup]
@@ -33,7 +36,7 @@ const commitEntryWeight = 16
 // and leaves, and a sixteenth as many commits and GroupInfos.
 func NewCache(maxEntries int) *Cache {
 	return &Cache{
-		trees:      newMemoTable[*Tree](maxEntries),
+		trees:      newMemoTable[weak.Pointer[Tree]](maxEntries),
 		commits:    newMemoTable[*commitOutcome](maxEntries / commitEntryWeight),
 		signatures: newMemoTable[struct{}](maxEntries),
 		epochs:     newMemoTable[*PublicGroup](maxEntries / commitEntryWeight),
@@ -47,14 +50,23 @@ func (c *Cache) FindTree(context *GroupContext) *Tree {
 		return nil
 	}
 	tree, _ := c.trees.find(newCacheKey(context.Marshal()))
-	return tree
+	return tree.Value()
 }
 
 func (c *Cache) memoizeTree(context *GroupContext, compute func() (*Tree, error)) (*Tree, error) {
 	if c == nil {
 		return compute()
 	}
-	return c.trees.memoize(newCacheKey(context.Marshal()), compute)
+	for key := newCacheKey(context.Marshal()); ; c.trees.remove(key) {
+		var computed *Tree
+		cached, err := c.trees.memoize(key, func() (_ weak.Pointer[Tree], err error) {
+			computed, err = compute()
+			return weak.Make(computed), err
+		})
+		if tree := cmp.Or(computed, cached.Value()); tree != nil || err != nil {
+			return tree, err
+		}
+	}
 }
 
 // canShareTree reports whether c may hold tree and its successors. A tree from
@@ -145,6 +157,8 @@ func (t *memoTable[V]) find(key cacheKey) (value V, found bool) {
 	return entry.value, entry.succeeded
 }
 
+func (t *memoTable[V]) remove(key cacheKey) { t[key[0]%memoShardCount].Remove(key) }
+
 // memoize returns the result for key. A failure is not shared, because it may
 // depend on the caller's input or storage rather than on key.
 func (t *memoTable[V]) memoize(key cacheKey, compute func() (V, error)) (_ V, err error) {
@@ -160,7 +174,7 @@ func (t *memoTable[V]) memoize(key cacheKey, compute func() (V, error)) (_ V, er
 	}
 	defer func() {
 		if !entry.succeeded {
-			shard.Remove(key)
+			t.remove(key)
 		}
 		entry.computation.Done()
 	}()
