@@ -128,6 +128,11 @@ func describeShard(id shard.ID, targets []shard.NodeID, replicas []shard.Replica
 	} else if len(status.Replicas) != len(targets) || len(membership.Learners) > 0 {
 		reasons = append(reasons, fmt.Sprintf("moving replicas to nodes %v", targets))
 	}
+	// Until every voter has applied a change, the loss of the leader can leave a
+	// shard waiting for a quorum of its previous voters.
+	if len(reasons) == 0 && slices.ContainsFunc(replicas, func(replica shard.ReplicaStatus) bool { return replica.Membership.Version < membership.Version }) {
+		reasons = append(reasons, "a replica has not yet applied the latest membership change")
+	}
 	if status.Leader == 0 && len(reasons) == 0 {
 		reasons = append(reasons, "electing a leader")
 	}
