@@ -24,10 +24,10 @@ type Config struct {
 	Addresses []string
 	// TLS verifies the nodes. Nil uses the system's roots.
 	TLS *tls.Config
-	// UseWebSocket carries the same frames over WebSocket instead of gRPC. It halves a node's memory
-	// for the connection and saves CPU (journal/push-transport.md), so turn it on for large fleets.
-	// It is off by default because a proxy that only passes gRPC does not pass it.
-	UseWebSocket bool
+	// UseGRPC carries the frames over gRPC instead of WebSocket. Turn it on behind a proxy that passes
+	// only gRPC. It is off by default because it doubles a node's memory for the connection and costs
+	// more CPU (journal/push-transport.md).
+	UseGRPC bool
 	// DialContext replaces the default TCP dialer.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Observe, if set, is called after every transmission of a request. It must not block.

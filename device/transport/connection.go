@@ -45,9 +45,9 @@ func dialConnection(ctx context.Context, config Config, address string, timeout 
 }
 
 func (c *connection) openStream(config Config) (err error) {
-	open := c.openGRPCStream
-	if config.UseWebSocket {
-		open = c.openWebSocketStream
+	open := c.openWebSocketStream
+	if config.UseGRPC {
+		open = c.openGRPCStream
 	}
 	if c.stream, err = open(config); err != nil {
 		return err

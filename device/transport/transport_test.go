@@ -69,7 +69,7 @@ func dialObservedFakeNode(t *testing.T, handleSend func(*korvelv1.SendRequest) k
 	korvelv1.RegisterDeliveryServer(server, fakeNode{handleSend: handleSend})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	client := Dial(Config{Addresses: []string{listener.Addr().String()}, TLS: certificates.Client().Transport.(*http.Transport).TLSClientConfig, Observe: observe})
+	client := Dial(Config{Addresses: []string{listener.Addr().String()}, TLS: certificates.Client().Transport.(*http.Transport).TLSClientConfig, Observe: observe, UseGRPC: true})
 	t.Cleanup(client.Close)
 	return client
 }

@@ -28,6 +28,8 @@ type backend struct {
 	*shardtest.Cluster
 	publisher Publisher
 	leaseTerm time.Duration
+	// returnsMissedRecords makes a head comparison return records.
+	returnsMissedRecords bool
 	// interceptPush, if set, decides whether and when a push is sent.
 	interceptPush atomic.Pointer[func(send func())]
 	// interceptReply, if set, decides when a computed reply is sent.
@@ -43,6 +45,7 @@ type backend struct {
 
 type modelGroup struct {
 	head, lastRemoval uint64
+	records           []*korvelv1.Record
 	readable          map[string]uint64
 }
 
@@ -88,6 +91,9 @@ func (b *backend) appendRecord(id groupID, body []byte, added, removed []string)
 		kind = korvelv1.Record_COMMIT
 	}
 	event := &servicepb.GroupEvent{GroupId: id[:], Records: []*korvelv1.Record{{Sequence: group.head, Kind: kind, Body: body}}, RemovedUsers: removed}
+	if b.returnsMissedRecords {
+		group.records = append(group.records, event.Records...)
+	}
 	b.publisher.PublishGroupEvents(servicepb.LocateGroup(testLayout, id[:]), []*servicepb.GroupEvent{event})
 	return group.head
 }
@@ -209,6 +215,9 @@ func (s modelService) getHeads(request *servicepb.HeadsRequest) *servicepb.Heads
 			group = &modelGroup{}
 		}
 		head := &servicepb.GroupHead{HeadSequence: group.head, LastRemovalSequence: group.lastRemoval}
+		if known := topic.KnownSequence; s.backend.returnsMissedRecords && known > 0 && known >= group.lastRemoval {
+			head.Records = group.records[known:]
+		}
 		for _, user := range topic.Users {
 			head.ReadableSequences = append(head.ReadableSequences, group.readable[user])
 		}

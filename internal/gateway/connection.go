@@ -165,7 +165,8 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 	}
 	g := c.gateway
 	s := &session{
-		connection: c, id: r.sessionID, serialNumber: g.serialNumber.Add(1), user: input.User, deviceKey: input.DeviceKey,
+		connection: c, id: r.sessionID, user: input.User, deviceKey: input.DeviceKey,
+		key:   sessionKey(c.serialNumber<<sessionSerialBits | g.serialNumber.Add(1)),
 		lease: g.leases[servicepb.LocateAccount(g.layout, input.User).Index()],
 	}
 	permit := g.admission.newPermit(s, authenticationBytes)
@@ -208,6 +209,7 @@ func (c *connection) registerSession(s *session, input *korvelv1.AuthenticateReq
 		return g.shedRequest("sessions", fmt.Sprintf("the connection has its maximum of %d sessions", maxSessionsPerConnection))
 	}
 	g.sessionCount.Add(1)
+	g.sessions.addSession(s)
 	if oldest := s.lease.registerSession(s); oldest != nil {
 		oldest.endAndNotify(g.shedRequest("sessions", "newer sessions of the same device or user replaced this one"))
 	}

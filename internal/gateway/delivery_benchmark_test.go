@@ -31,7 +31,7 @@ var (
 	deviceCount     = flag.Int("devices", 10_000, "connections of BenchmarkDelivery")
 	gatewayCount    = flag.Int("gateways", 16, "gateways that share each group's online devices")
 	deliveryRate    = flag.Float64("rate", 2.8, "deliveries per second and device")
-	benchmarkDelay  = flag.Duration("push-delay", 20*time.Millisecond, "Config.MaxPushDelay")
+	benchmarkDelay  = flag.Duration("push-delay", 180*time.Millisecond, "Config.MaxPushDelay")
 	deliveryProfile = flag.String("delivery-profile", "", "file for the CPU profile of the measured phase")
 )
 
@@ -83,20 +83,36 @@ func planGroups() (groups [][]int) {
 	return groups
 }
 
-// runBenchmarkClients prints one JSON value when all devices are subscribed, and the sorted delivery
-// latencies when standard input ends.
-func runBenchmarkClients(e endpoint) error {
+func listGroupsOfDevices(groups [][]int) [][]groupID {
 	groupsOfDevice := make([][]groupID, *deviceCount)
-	for index, devices := range planGroups() {
+	for index, devices := range groups {
 		for _, device := range devices {
 			groupsOfDevice[device] = append(groupsOfDevice[device], buildGroupID(index))
 		}
 	}
+	return groupsOfDevice
+}
+
+func newPopulatedBackend(b *testing.B, groups [][]int) *backend {
+	model := newBackend(b)
+	for index, devices := range groups {
+		var users []string
+		for _, device := range devices {
+			users = append(users, fmt.Sprint(device))
+		}
+		model.appendRecord(buildGroupID(index), nil, users, nil)
+	}
+	return model
+}
+
+// runBenchmarkClients prints one JSON value when all devices are subscribed, and the sorted delivery
+// latencies when standard input ends.
+func runBenchmarkClients(e endpoint) error {
 	var mutex sync.Mutex
 	var latencies []time.Duration
 	var setup errgroup.Group
 	setup.SetLimit(64)
-	for device, groups := range groupsOfDevice {
+	for device, groups := range listGroupsOfDevices(planGroups()) {
 		setup.Go(func() error {
 			client, err := e.dialServer(context.Background())
 			if err == nil {
@@ -141,14 +157,8 @@ func BenchmarkDelivery(b *testing.B) {
 }
 
 func measureDelivery(b *testing.B, transport string) {
-	model, groups := newBackend(b), planGroups()
-	for index, devices := range groups {
-		var users []string
-		for _, device := range devices {
-			users = append(users, fmt.Sprint(device))
-		}
-		model.appendRecord(buildGroupID(index), nil, users, nil)
-	}
+	groups := planGroups()
+	model := newPopulatedBackend(b, groups)
 	e, _ := json.Marshal(startServer(b, model.startGateway(b, Config{MaxPushDelay: *benchmarkDelay}), transport))
 	idleBytes, idleCPU := measureLiveBytes(), measureCPUSeconds(b)
 	clients := exec.CommandContext(b.Context(), os.Args[0], os.Args[1:]...)

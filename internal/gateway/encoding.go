@@ -133,8 +133,9 @@ func parseRequest(encoded []byte) (request, error) {
 
 // groupUpdate is a korvelv1.GroupUpdate without session IDs.
 type groupUpdate struct {
-	id       groupID
-	head     uint64
+	id   groupID
+	head uint64
+	// isUrgent marks commits and notifications. A device that lacks a commit loses its next epoch race.
 	isUrgent bool
 	encoded  []byte
 }

@@ -47,6 +47,8 @@ type Gateway struct {
 	buildHello func() *korvelv1.Hello
 	limits     Limits
 	pushDelay  pushDelay
+	flusher    *flusher
+	sessions   sessionRegistry
 	chunks     *chunkCache
 	metrics    *metrics
 
@@ -72,10 +74,11 @@ func Start(config Config) *Gateway {
 	g := &Gateway{
 		id: rand.Uint64(), router: config.Router, layout: config.Router.Layout(), buildHello: config.BuildHello,
 		limits: config.Limits.WithDefaults(), shardWindows: map[shard.ID]shardWindows{},
+		sessions: sessionRegistry{sessions: map[sessionKey]*session{}},
 	}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.admission.maxBytes, g.admission.seed = g.limits.MaxRequestBytes, maphash.MakeSeed()
-	g.metrics, g.chunks = newMetrics(), newChunkCache()
+	g.metrics, g.chunks, g.flusher = newMetrics(), newChunkCache(), newFlusher()
 	g.generation.Store(newConnectionGeneration())
 	for _, id := range g.layout.ListShards(shard.KindAccount) {
 		l := &lease{gateway: g, id: id, wake: make(wakeSignal, 1), sessions: map[string][]*session{}}
@@ -85,10 +88,11 @@ func Start(config Config) *Gateway {
 		g.startFeed(&table.feed, id, table)
 	}
 	for _, id := range g.layout.ListShards(shard.KindGroup) {
-		table := &groupTable{metrics: g.metrics, topics: map[groupID]*groupTopic{}, earlyEvents: map[*groupTopic][]*servicepb.GroupEvent{}}
+		table := newGroupTable(g)
 		g.groupTables = append(g.groupTables, table)
 		g.startFeed(&table.feed, id, table)
 	}
+	g.goroutines.Go(func() { g.flusher.run(g.ctx) })
 	g.goroutines.Go(func() { g.controlLoad(config.MaxPushDelay) })
 	g.router.RegisterNodeHandler(servicepb.NodeMethodPush, g.handlePush)
 	g.router.RegisterNodeHandler(servicepb.NodeMethodRequestRenewal, g.handleRenewalRequest)

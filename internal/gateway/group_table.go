@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -21,17 +20,13 @@ type groupID = [korvelv1.GroupIDBytes]byte
 
 // groupTopic holds the local subscribers of one group.
 //
-// Invariant: the user of every session is a member after record head. Only the event that follows
+// Invariant: the user of every subscriber is a member after record head. Only the event that follows
 // head directly is delivered, so no subscriber receives a record after its removal.
 type groupTopic struct {
-	id   groupID
 	head uint64
 	// lastRemoval is an upper bound of the sequence of the latest removal up to head.
 	lastRemoval uint64
-	// sessions is sorted by compareSessions, so those of one connection are adjacent.
-	sessions []*session
-	// isPinned keeps a topic without sessions while a request for it is in flight.
-	isPinned bool
+	subscribers keySet
 }
 
 // groupSubscription is a subscription whose read access is not verified yet.
@@ -46,12 +41,20 @@ type groupSubscription struct {
 // groupTable holds the subscriptions to the groups of one shard.
 type groupTable struct {
 	feed
-	metrics         *metrics
-	topics          map[groupID]*groupTopic
-	queued          []groupSubscription
-	unverified      []*groupTopic
+	gateway    *Gateway
+	topics     map[groupID]groupTopic
+	arena      keyArena
+	queued     []groupSubscription
+	unverified []groupID
+	// inFlight holds the topics of the current request, which are kept even without subscribers.
+	inFlight        map[groupID]bool
 	unsubscribeKeys [][]byte
-	earlyEvents     map[*groupTopic][]*servicepb.GroupEvent
+	earlyEvents     map[groupID][]*servicepb.GroupEvent
+	sessionBuffer   []*session
+}
+
+func newGroupTable(g *Gateway) *groupTable {
+	return &groupTable{gateway: g, topics: map[groupID]groupTopic{}, inFlight: map[groupID]bool{}, earlyEvents: map[groupID][]*servicepb.GroupEvent{}}
 }
 
 func (t *groupTable) subscribe(subscription groupSubscription) {
@@ -61,30 +64,37 @@ func (t *groupTable) subscribe(subscription groupSubscription) {
 	t.wake.notify()
 }
 
-func (t *groupTable) unsubscribe(s *session, topic *groupTopic) {
+func (t *groupTable) unsubscribe(s *session, id groupID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if index, found := slices.BinarySearchFunc(topic.sessions, s, compareSessions); found {
-		topic.sessions = slices.Delete(topic.sessions, index, index+1)
-		t.deleteIfUnused(topic)
+	if topic, found := t.topics[id]; found {
+		t.arena.deleteKey(&topic.subscribers, s.key)
+		t.storeTopic(id, topic)
 	}
 }
 
-func compareSessions(a, b *session) int {
-	return cmp.Or(cmp.Compare(a.connection.serialNumber, b.connection.serialNumber), cmp.Compare(a.serialNumber, b.serialNumber))
+// storeTopic deletes a topic that is unused.
+func (t *groupTable) storeTopic(id groupID, topic groupTopic) {
+	if topic.subscribers.count > 0 || t.inFlight[id] {
+		t.topics[id] = topic
+		return
+	}
+	delete(t.topics, id)
+	delete(t.earlyEvents, id)
+	t.unsubscribeKeys = append(t.unsubscribeKeys, append([]byte(nil), id[:]...))
 }
 
-func (t *groupTable) deleteIfUnused(topic *groupTopic) {
-	if len(topic.sessions) == 0 && !topic.isPinned && t.topics[topic.id] == topic {
-		delete(t.topics, topic.id)
-		delete(t.earlyEvents, topic)
-		t.unsubscribeKeys = append(t.unsubscribeKeys, topic.id[:])
-	}
+// listSubscribers returns a slice that is valid until the next call.
+func (t *groupTable) listSubscribers(topic *groupTopic) []*session {
+	t.sessionBuffer = t.gateway.sessions.appendSessions(t.sessionBuffer[:0], t.arena.getKeys(topic.subscribers))
+	return t.sessionBuffer
 }
 
 func (t *groupTable) isIdle() bool { return len(t.topics)+len(t.queued)+len(t.unsubscribeKeys) == 0 }
 
-func (t *groupTable) invalidateTopics() { t.unverified = slices.Collect(maps.Values(t.topics)) }
+func (t *groupTable) invalidateTopics() {
+	t.unverified = slices.AppendSeq(make([]groupID, 0, len(t.topics)), maps.Keys(t.topics))
+}
 
 func (t *groupTable) failQueued(err error) {
 	t.queued = slices.DeleteFunc(t.queued, func(subscription groupSubscription) bool {
@@ -97,85 +107,92 @@ func (t *groupTable) failQueued(err error) {
 	}
 }
 
+// takeBatch requests one topic for each head comparison, and then one for each subscription.
 func (t *groupTable) takeBatch(request *servicepb.StreamRequest) func(*servicepb.HeadsResponse, error) {
 	request.UnsubscribeKeys, t.unsubscribeKeys = t.unsubscribeKeys, nil
-	batch := map[*groupTopic][]groupSubscription{}
-	for _, topic := range takeElements(&t.unverified, t.wake) {
-		if t.topics[topic.id] == topic {
-			batch[topic] = nil
-		}
+	ids, subscriptions := takeElements(&t.unverified, t.wake), takeElements(&t.queued, t.wake)
+	comparisonCount := len(ids)
+	entries, users := make([]servicepb.Topic, len(ids)+len(subscriptions)), make([]string, len(subscriptions))
+	for index, subscription := range subscriptions {
+		ids, users[index] = append(ids, subscription.id), subscription.session.user
+		entries[comparisonCount+index].Users = users[index : index+1]
 	}
-	for _, subscription := range takeElements(&t.queued, t.wake) {
-		topic := t.topics[subscription.id]
-		if topic == nil {
-			topic = &groupTopic{id: subscription.id}
-			t.topics[topic.id] = topic
-		}
-		batch[topic] = append(batch[topic], subscription)
-	}
-	topics := slices.Collect(maps.Keys(batch))
-	for _, topic := range topics {
-		topic.isPinned = true
-		entry := &servicepb.Topic{Key: topic.id[:]}
-		for _, subscription := range batch[topic] {
-			entry.Users = append(entry.Users, subscription.session.user)
-		}
-		request.Subscribe.Topics = append(request.Subscribe.Topics, entry)
+	for index, id := range ids {
+		topic := t.topics[id]
+		t.topics[id], t.inFlight[id] = topic, true
+		entries[index].Key, entries[index].KnownSequence = ids[index][:], topic.head
+		request.Subscribe.Topics = append(request.Subscribe.Topics, &entries[index])
 	}
 	return func(heads *servicepb.HeadsResponse, err error) {
-		now := readClock()
-		for index, topic := range topics {
-			if err != nil {
-				t.queued = append(t.queued, batch[topic]...)
-			} else {
-				t.applyHead(topic, heads.Groups[index], batch[topic], now)
-			}
-			topic.isPinned = false
-			t.deleteIfUnused(topic)
+		if err != nil {
+			t.queued = append(t.queued, subscriptions...)
+		} else {
+			t.applyHeads(ids, heads.Groups, subscriptions)
 		}
+		t.releaseTopics()
 	}
 }
 
-// applyHead adds the subscriptions that head permits and delivers the events that overtook head.
-func (t *groupTable) applyHead(topic *groupTopic, head *servicepb.GroupHead, subscriptions []groupSubscription, now time.Duration) {
-	if head.HeadSequence > topic.head {
-		t.skipToHead(topic, head, now)
-	}
-	for index, subscription := range subscriptions {
-		readable, s := head.ReadableSequences[index], subscription.session
-		if readable == servicepb.UnlimitedSequence && topic.lastRemoval > head.HeadSequence {
-			t.requeue(subscription) // a removal overtook head
-			continue
+// applyHeads verifies subscriptions with the last elements of heads.
+func (t *groupTable) applyHeads(ids []groupID, heads []*servicepb.GroupHead, subscriptions []groupSubscription) {
+	now, comparisonCount := readClock(), len(ids)-len(subscriptions)
+	for index, id := range ids {
+		topic, head := t.topics[id], heads[index]
+		if head.HeadSequence > topic.head {
+			t.skipToHead(id, &topic, head, now)
 		}
-		position, exists := slices.BinarySearchFunc(topic.sessions, s, compareSessions)
-		if readable == servicepb.UnlimitedSequence && !exists && s.addTopic(topic) {
-			topic.sessions = slices.Insert(topic.sessions, position, s)
-		} else {
-			s.subscriptionCount.Add(-1)
+		if index >= comparisonCount {
+			t.addSubscriber(&topic, head, subscriptions[index-comparisonCount], now)
 		}
-		if sequence := min(readable, topic.head); sequence > subscription.cursor {
-			s.connection.outbox.pushGroupUpdate(newGroupUpdate(topic.id, sequence, nil), []*session{s}, now)
+		t.topics[id] = topic
+	}
+}
+
+// releaseTopics ends a request, and delivers the events that overtook its heads.
+func (t *groupTable) releaseTopics() {
+	now := readClock()
+	for id := range t.inFlight {
+		topic, events := t.topics[id], t.earlyEvents[id]
+		delete(t.earlyEvents, id)
+		delete(t.inFlight, id)
+		for _, event := range events {
+			t.deliverEvent(id, &topic, event, now)
 		}
-		subscription.call.finishGroup()
+		t.storeTopic(id, topic)
 	}
-	events := t.earlyEvents[topic]
-	delete(t.earlyEvents, topic)
-	for _, event := range events {
-		t.deliverEvent(topic, event, now)
+}
+
+// addSubscriber adds subscription if head permits it.
+func (t *groupTable) addSubscriber(topic *groupTopic, head *servicepb.GroupHead, subscription groupSubscription, now time.Duration) {
+	readable, s := head.ReadableSequences[0], subscription.session
+	isMember := readable == servicepb.UnlimitedSequence
+	if isMember && topic.lastRemoval > head.HeadSequence {
+		t.requeue(subscription) // a removal overtook head
+		return
 	}
+	if isMember && !t.arena.containsKey(topic.subscribers, s.key) && s.addTopic(subscription.id) {
+		t.arena.insertKey(&topic.subscribers, s.key)
+	} else {
+		s.subscriptionCount.Add(-1)
+	}
+	if sequence := min(readable, topic.head); sequence > subscription.cursor {
+		s.connection.outbox.pushGroupUpdate(newGroupUpdate(subscription.id, sequence, nil), []*session{s}, now)
+	}
+	subscription.call.finishGroup()
 }
 
 // skipToHead advances topic over records that were not pushed.
-func (t *groupTable) skipToHead(topic *groupTopic, head *servicepb.GroupHead, now time.Duration) {
+func (t *groupTable) skipToHead(id groupID, topic *groupTopic, head *servicepb.GroupHead, now time.Duration) {
 	if head.LastRemovalSequence > topic.head {
-		for _, s := range topic.sessions {
-			s.removeTopic(topic)
-			t.requeue(groupSubscription{session: s, id: topic.id, cursor: topic.head})
+		for _, s := range t.listSubscribers(topic) {
+			s.removeTopic(id)
+			t.requeue(groupSubscription{session: s, id: id, cursor: topic.head})
 		}
-		topic.sessions = nil
+		t.arena.resizeSet(&topic.subscribers, 0)
 	}
+	missed := slices.DeleteFunc(head.Records, func(record *korvelv1.Record) bool { return record.Sequence <= topic.head })
 	topic.head, topic.lastRemoval = head.HeadSequence, min(head.LastRemovalSequence, head.HeadSequence)
-	t.fanOut(topic.sessions, topic.id, topic.head, nil, now)
+	t.fanOut(t.listSubscribers(topic), id, topic.head, missed, now)
 }
 
 func (t *groupTable) requeue(subscription groupSubscription) {
@@ -186,50 +203,50 @@ func (t *groupTable) requeue(subscription groupSubscription) {
 func (t *groupTable) deliverPush(push *servicepb.Push) {
 	now := readClock()
 	for _, event := range push.GroupEvents {
-		if topic := t.topics[groupID(event.GroupId)]; topic != nil && len(event.Records) > 0 {
-			t.deliverEvent(topic, event, now)
-			t.deleteIfUnused(topic)
+		id := groupID(event.GroupId)
+		if topic, found := t.topics[id]; found && len(event.Records) > 0 {
+			t.deliverEvent(id, &topic, event, now)
+			t.storeTopic(id, topic)
 		}
 	}
 }
 
-func (t *groupTable) deliverEvent(topic *groupTopic, event *servicepb.GroupEvent, now time.Duration) {
+func (t *groupTable) deliverEvent(id groupID, topic *groupTopic, event *servicepb.GroupEvent, now time.Duration) {
 	first, last := event.Records[0].Sequence, event.Records[len(event.Records)-1].Sequence
 	switch {
 	case last <= topic.head:
 	case first != topic.head+1:
-		t.holdEarlyEvent(topic, event)
+		t.holdEarlyEvent(id, event)
 	default:
 		if len(event.RemovedUsers) > 0 {
 			topic.lastRemoval = first
-			t.fanOut(topic.removeUsers(event.RemovedUsers), topic.id, first, event.Records[:1], now)
+			t.fanOut(t.removeUsers(id, topic, event.RemovedUsers), id, first, event.Records[:1], now)
 		}
 		topic.head = last
-		t.fanOut(topic.sessions, topic.id, last, event.Records, now)
+		t.fanOut(t.listSubscribers(topic), id, last, event.Records, now)
 	}
 }
 
-func (t *groupTable) holdEarlyEvent(topic *groupTopic, event *servicepb.GroupEvent) {
-	events := t.earlyEvents[topic]
+func (t *groupTable) holdEarlyEvent(id groupID, event *servicepb.GroupEvent) {
+	events := t.earlyEvents[id]
 	if len(events) == 0 {
-		t.unverified = append(t.unverified, topic)
+		t.unverified = append(t.unverified, id)
 		t.wake.notify()
 	}
-	t.earlyEvents[topic] = append(events[max(0, len(events)+1-maxEarlyEvents):], event)
+	t.earlyEvents[id] = append(events[max(0, len(events)+1-maxEarlyEvents):], event)
 }
 
 // removeUsers ends the subscriptions of users and returns their sessions.
-func (topic *groupTopic) removeUsers(users []string) (removed []*session) {
+func (t *groupTable) removeUsers(id groupID, topic *groupTopic, users []string) (removed []*session) {
 	slices.Sort(users)
-	topic.sessions = slices.DeleteFunc(topic.sessions, func(s *session) bool {
-		_, isRemoved := slices.BinarySearch(users, s.user)
-		if isRemoved {
-			s.removeTopic(topic)
+	for _, s := range t.listSubscribers(topic) {
+		if _, isRemoved := slices.BinarySearch(users, s.user); isRemoved {
+			t.arena.deleteKey(&topic.subscribers, s.key)
+			s.removeTopic(id)
 			s.subscriptionCount.Add(-1)
 			removed = append(removed, s)
 		}
-		return isRemoved
-	})
+	}
 	return removed
 }
 
@@ -238,7 +255,8 @@ func (t *groupTable) fanOut(sessions []*session, id groupID, head uint64, record
 	if len(sessions) == 0 {
 		return
 	}
-	t.metrics.deliveries.Add(float64(len(sessions)))
+	t.gateway.metrics.deliveries.Add(float64(len(sessions)))
+	t.gateway.pushDelay.pushCount.Add(int64(len(sessions)))
 	update := newGroupUpdate(id, head, records)
 	for len(sessions) > 0 {
 		connection, count := sessions[0].connection, 1

@@ -36,9 +36,8 @@ type outbox struct {
 	frame      []byte
 	isWriting  bool
 	isClosed   bool
-	timer      *time.Timer
-	// timerExpiry is 0 while the timer is not set.
-	timerExpiry time.Duration
+	// flushTime is when the flusher starts a writer, or 0.
+	flushTime time.Duration
 	// The notifications for a slow reader, or for sessions without a valid lease.
 	deferredGroups   map[deferredGroup]uint64
 	deferredAccounts map[*session][]byte
@@ -136,11 +135,13 @@ func (o *outbox) pushGroupUpdate(update groupUpdate, sessions []*session, now ti
 	if len(sessionIDs) > 0 {
 		o.appendField(fieldGroupUpdates, update.encoded, sessionIDs)
 	}
-	switch delay := o.connection.gateway.pushDelay.getDelay(update.isUrgent); {
+	switch delay := o.connection.gateway.pushDelay.getDelay(); {
 	case len(sessionIDs) == 0:
 		o.scheduleWriter(now, retryDelay)
-	case delay == 0 || o.byteCount.Load() >= fullBatchBytes:
+	case delay == 0:
 		o.startWriter()
+	case update.isUrgent || o.byteCount.Load() >= fullBatchBytes:
+		o.scheduleWriter(now, flushInterval)
 	default:
 		o.scheduleWriter(now, delay)
 	}
@@ -194,36 +195,34 @@ func (o *outbox) appendDeferred(now time.Duration) {
 
 func (o *outbox) startWriter() {
 	if !o.isWriting {
-		o.isWriting = true
+		o.isWriting, o.flushTime = true, 0
 		go o.writeFrames()
 	}
 }
 
-// scheduleWriter makes a writer run within delay.
+// scheduleWriter makes a writer run within delay, which is at least flushInterval.
 func (o *outbox) scheduleWriter(now, delay time.Duration) {
-	if o.isWriting || o.timerExpiry != 0 && o.timerExpiry <= now+delay {
-		return
-	}
-	if o.timerExpiry = now + delay; o.timer == nil {
-		o.timer = time.AfterFunc(delay, o.handleTimer)
-	} else {
-		o.timer.Reset(delay)
+	if flushTime := (now + delay).Truncate(flushInterval); !o.isWriting && (o.flushTime == 0 || flushTime < o.flushTime) {
+		o.flushTime = flushTime
+		o.connection.gateway.flusher.scheduleFlush(o, flushTime)
 	}
 }
 
-func (o *outbox) handleTimer() {
+// flushIfDue does nothing if an earlier writer took the output for which it was scheduled.
+func (o *outbox) flushIfDue(now time.Duration) {
 	o.mutex.Lock()
-	wasWriting := o.isWriting
-	o.timerExpiry, o.isWriting = 0, true
+	isDue := o.flushTime != 0 && o.flushTime <= now
+	if isDue {
+		o.isWriting, o.flushTime = true, 0
+	}
 	o.mutex.Unlock()
-	if !wasWriting {
+	if isDue {
 		o.writeFrames()
 	}
 }
 
 func (o *outbox) writeFrames() {
 	for frame := o.takeFrame(); frame != nil; frame = o.takeFrame() {
-		o.connection.gateway.pushDelay.writeCount.Add(1)
 		if err := o.connection.stream.WriteFrame(frame); err != nil {
 			o.connection.cancel(err)
 			o.close()

@@ -89,6 +89,58 @@ func TestSubscriptionsSurviveLeaderChange(t *testing.T) {
 	})
 }
 
+// The new stream carries pushes before the gateway has compared all heads, which takes several requests.
+func TestRecordsMissedInLeaderChangeArePushed(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		b.returnsMissedRecords = true
+		var ids []groupID
+		for selectGroup := newGroupGenerator(); len(ids) < 3*maxBatchSize; {
+			if id := selectGroup(); g.getGroupTable(id[:]) == g.getGroupTable(testGroup[:]) {
+				ids = append(ids, id)
+				b.appendRecord(id, nil, []string{"kofi"}, nil)
+			}
+		}
+		s := connectClient(t, g).openSession("kofi", ids...)
+		b.appendRecord(ids[0], nil, nil, nil)
+		s.expectPushes(2, 2)
+		b.interceptReply.Store(new(func(request shard.Request, send func()) {
+			if heads := new(servicepb.HeadsRequest); request.Method == servicepb.MethodGetHeads && heads.UnmarshalVT(request.Payload) == nil && len(heads.Topics) == maxBatchSize {
+				b.appendRecord(groupID(heads.Topics[0].Key), nil, nil, nil)
+			}
+			time.AfterFunc(time.Millisecond, send)
+		}))
+		b.ChangeLeader(servicepb.LocateGroup(testLayout, testGroup[:]))
+		for _, id := range ids {
+			b.appendRecord(id, nil, nil, nil)
+		}
+		time.Sleep(4 * streamPollInterval)
+		if count, expected := len(s.getPushes().sequences), 1+len(ids)+3; count != expected {
+			t.Fatalf("the session received %d records, expected %d", count, expected)
+		}
+	})
+}
+
+func TestBlockedReadersDoNotDelayBatchedPushes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 5 * flushInterval
+		b := newBackend(t)
+		g := b.startGateway(t, Config{})
+		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
+		for range 10 {
+			connectClient(t, g).openSession("kofi", testGroup).pauseReading()
+		}
+		reader := connectClient(t, g).openSession("kofi", testGroup)
+		g.pushDelay.current.Store(int64(delay))
+		b.appendRecord(testGroup, nil, nil, nil)
+		time.Sleep(delay - 2*flushInterval)
+		earlyCount := len(reader.getPushes().sequences)
+		time.Sleep(4 * flushInterval)
+		if count := len(reader.getPushes().sequences); earlyCount != 0 || count != 1 {
+			t.Fatalf("the reader had %d records before the delay and %d after it, expected 0 and 1", earlyCount, count)
+		}
+	})
+}
+
 func TestSlowReaderGetsNotification(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 		const recordCount, recordBytes = 500, 32 << 10
@@ -131,9 +183,10 @@ func TestDisconnectReleasesAllState(t *testing.T) {
 
 // Pushes are lost and reordered, replies are late and leaders change, while members come and go.
 func TestPushUnderRandomFaults(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+				b.returnsMissedRecords = seed >= 40
 				injectRandomFaults(b, seed)
 				checkRandomHistory(t, b, connectClient(t, g), rand.New(rand.NewPCG(seed, 2)))
 			})

@@ -55,17 +55,17 @@ type routeFunc func(index int, transmit func(users []string) []string) (sessionC
 
 func (p *routingPopulation) buildGroupRouting(*testing.B) routeFunc {
 	var index topicIndex
-	var topics [routingGatewayCount]map[groupID]*groupTopic
+	var topics [routingGatewayCount]map[groupID]*sessionList
 	for gateway := range topics {
 		index.addStream(&pushStream{})
-		topics[gateway] = map[groupID]*groupTopic{}
+		topics[gateway] = map[groupID]*sessionList{}
 	}
-	sessionTopics := map[*session][]*groupTopic{}
+	sessionTopics := map[*session][]*sessionList{}
 	for number, members := range p.members {
 		id := buildGroupID(number)
 		p.visitPresence(members, func(gateway int, user string) {
 			if topics[gateway][id] == nil {
-				topics[gateway][id] = &groupTopic{id: id}
+				topics[gateway][id] = &sessionList{}
 				index.subscribe(id, index.slots[gateway])
 			}
 			topic := topics[gateway][id]
@@ -167,3 +167,5 @@ func BenchmarkRouting(b *testing.B) {
 		})
 	}
 }
+
+type sessionList struct{ sessions []*session }

@@ -19,15 +19,15 @@ var errSessionClosed = korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "the session 
 
 // session is one device on one connection.
 type session struct {
-	connection   *connection
-	lease        *lease
-	endCause     atomic.Pointer[korvelv1.Error]
-	id           uint32
-	isActive     atomic.Bool // valid once isOpen is set
-	isOpen       atomic.Bool
-	serialNumber uint64
-	user         string
-	deviceKey    []byte
+	connection *connection
+	lease      *lease
+	endCause   atomic.Pointer[korvelv1.Error]
+	id         uint32
+	isActive   atomic.Bool // valid once isOpen is set
+	isOpen     atomic.Bool
+	key        sessionKey
+	user       string
+	deviceKey  []byte
 
 	revocationCount   atomic.Uint64
 	priorityExpiry    atomic.Int64 // in readClock time; 0 if no revocation is pending
@@ -36,7 +36,7 @@ type session struct {
 
 	mutex             sync.Mutex
 	waiters           []func(*korvelv1.Error) // pipelined behind the authentication
-	topics            []*groupTopic
+	topics            []groupID
 	isCountedInactive bool
 }
 
@@ -176,20 +176,20 @@ func (s *session) isRefreshing() bool {
 }
 
 // addTopic records a subscription unless s has ended.
-func (s *session) addTopic(topic *groupTopic) bool {
+func (s *session) addTopic(id groupID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isEnded() {
 		return false
 	}
-	s.topics = append(s.topics, topic)
+	s.topics = append(slices.Grow(s.topics, max(0, int(s.subscriptionCount.Load())-len(s.topics))), id)
 	return true
 }
 
-func (s *session) removeTopic(topic *groupTopic) {
+func (s *session) removeTopic(id groupID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if index := slices.Index(s.topics, topic); index >= 0 {
+	if index := slices.Index(s.topics, id); index >= 0 {
 		s.topics = slices.Delete(s.topics, index, index+1)
 	}
 }
@@ -215,12 +215,13 @@ func (s *session) end(cause *korvelv1.Error) bool {
 	}
 	s.mutex.Unlock()
 	gateway.sessionCount.Add(-1)
+	gateway.sessions.removeSession(s)
 	s.lease.unregisterSession(s)
 	go func() {
 		s.releaseWaiters()
 		gateway.accountTables[s.lease.id.Index()].unsubscribe(s)
-		for _, topic := range topics {
-			gateway.getGroupTable(topic.id[:]).unsubscribe(s, topic)
+		for _, id := range topics {
+			gateway.getGroupTable(id[:]).unsubscribe(s, id)
 		}
 	}()
 	return true

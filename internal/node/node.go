@@ -32,7 +32,7 @@ import (
 
 const (
 	drainTimeout        = 3 * time.Second
-	defaultMaxPushDelay = 20 * time.Millisecond
+	defaultMaxPushDelay = 180 * time.Millisecond
 )
 
 // node is a running delivery node.

@@ -47,7 +47,7 @@ func startFixture(t *testing.T, options localcluster.Options) (context.Context, 
 func enrolUser(ctx context.Context, t *testing.T, f *fixture.Fixture, user string) *fixture.Device {
 	t.Helper()
 	config := f.BuildConfig(user, "phone")
-	config.Client = f.Dial(transport.Config{UseWebSocket: user == "receiver"})
+	config.Client = f.Dial(transport.Config{UseGRPC: user == "receiver"})
 	enrolled, err := f.StartDevice(ctx, device.Enrol, config)
 	requireNoError(t, err)
 	return enrolled

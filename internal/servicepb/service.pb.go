@@ -928,7 +928,9 @@ type Topic struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// For a group: the users whose read access is requested. May be empty.
-	Users         []string `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
+	Users []string `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
+	// For a group: the head that the caller knows, or zero.
+	KnownSequence uint64 `protobuf:"varint,3,opt,name=known_sequence,json=knownSequence,proto3" json:"known_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,6 +977,13 @@ func (x *Topic) GetUsers() []string {
 		return x.Users
 	}
 	return nil
+}
+
+func (x *Topic) GetKnownSequence() uint64 {
+	if x != nil {
+		return x.KnownSequence
+	}
+	return 0
 }
 
 // HeadsRequest holds topics of one shard.
@@ -1085,8 +1094,10 @@ type GroupHead struct {
 	// For each of Topic.users, the last sequence that the user may read: UnlimitedSequence for a
 	// member, that of the removal for a former member, otherwise zero.
 	ReadableSequences []uint64 `protobuf:"varint,3,rep,packed,name=readable_sequences,json=readableSequences,proto3" json:"readable_sequences,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Either none or all of the records after Topic.known_sequence.
+	Records       []*v1.Record `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupHead) Reset() {
@@ -1136,6 +1147,13 @@ func (x *GroupHead) GetLastRemovalSequence() uint64 {
 func (x *GroupHead) GetReadableSequences() []uint64 {
 	if x != nil {
 		return x.ReadableSequences
+	}
+	return nil
+}
+
+func (x *GroupHead) GetRecords() []*v1.Record {
+	if x != nil {
+		return x.Records
 	}
 	return nil
 }
@@ -1608,19 +1626,21 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\"/\n" +
+	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\"V\n" +
 	"\x05Topic\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05users\x18\x02 \x03(\tR\x05users\"=\n" +
+	"\x05users\x18\x02 \x03(\tR\x05users\x12%\n" +
+	"\x0eknown_sequence\x18\x03 \x01(\x04R\rknownSequence\"=\n" +
 	"\fHeadsRequest\x12-\n" +
 	"\x06topics\x18\x01 \x03(\v2\x15.korvel.service.TopicR\x06topics\"x\n" +
 	"\rHeadsResponse\x121\n" +
 	"\x06groups\x18\x01 \x03(\v2\x19.korvel.service.GroupHeadR\x06groups\x124\n" +
-	"\baccounts\x18\x02 \x03(\v2\x18.korvel.v1.AccountUpdateR\baccounts\"\x93\x01\n" +
+	"\baccounts\x18\x02 \x03(\v2\x18.korvel.v1.AccountUpdateR\baccounts\"\xc0\x01\n" +
 	"\tGroupHead\x12#\n" +
 	"\rhead_sequence\x18\x01 \x01(\x04R\fheadSequence\x122\n" +
 	"\x15last_removal_sequence\x18\x02 \x01(\x04R\x13lastRemovalSequence\x12-\n" +
-	"\x12readable_sequences\x18\x03 \x03(\x04R\x11readableSequences\"+\n" +
+	"\x12readable_sequences\x18\x03 \x03(\x04R\x11readableSequences\x12+\n" +
+	"\arecords\x18\x04 \x03(\v2\x11.korvel.v1.RecordR\arecords\"+\n" +
 	"\x0eRenewalRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\"\a\n" +
 	"\x05Empty\"\xea\x01\n" +
@@ -1711,15 +1731,16 @@ var file_internal_servicepb_service_proto_depIdxs = []int32{
 	15, // 13: korvel.service.HeadsRequest.topics:type_name -> korvel.service.Topic
 	18, // 14: korvel.service.HeadsResponse.groups:type_name -> korvel.service.GroupHead
 	31, // 15: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
-	16, // 16: korvel.service.StreamRequest.subscribe:type_name -> korvel.service.HeadsRequest
-	10, // 17: korvel.service.Push.group_events:type_name -> korvel.service.GroupEvent
-	31, // 18: korvel.service.Push.account_update:type_name -> korvel.v1.AccountUpdate
-	25, // 19: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	29, // 16: korvel.service.GroupHead.records:type_name -> korvel.v1.Record
+	16, // 17: korvel.service.StreamRequest.subscribe:type_name -> korvel.service.HeadsRequest
+	10, // 18: korvel.service.Push.group_events:type_name -> korvel.service.GroupEvent
+	31, // 19: korvel.service.Push.account_update:type_name -> korvel.v1.AccountUpdate
+	25, // 20: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_service_proto_init() }
