@@ -3,7 +3,6 @@ package device
 import (
 	"context"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
@@ -91,81 +90,6 @@ func (m *contextMutex) unlock() {
 	defer m.mutex.Unlock()
 	close(m.released)
 	m.released = nil
-}
-
-// priority orders CPU work. A higher value goes first.
-type priority int
-
-const (
-	priorityNormal priority = iota
-	priorityRefresh
-	// priorityRetry is for a refresh that holds a reservation, which blocks other members' commits.
-	priorityRetry
-	priorityCount
-)
-
-type priorityKey struct{}
-
-func withPriority(ctx context.Context, level priority) context.Context {
-	return context.WithValue(ctx, priorityKey{}, level)
-}
-
-// cpuLimiter bounds concurrent public-key work to the cores, so that the first commits of a refresh
-// are on the wire while later ones are computed, and a retry does not queue behind them.
-type cpuLimiter struct {
-	mutex     sync.Mutex
-	freeSlots int
-	jobs      [priorityCount][]func()
-}
-
-// run calls work in a slot, at the priority of ctx. The caller must hold no state mutex, and work
-// must not wait for the network.
-func (l *cpuLimiter) run(ctx context.Context, work func() error) (err error) {
-	l.mutex.Lock()
-	if l.freeSlots > 0 {
-		l.freeSlots--
-		l.mutex.Unlock()
-		err = work()
-		if job := l.takeJob(); job != nil {
-			go l.runJobs(job)
-		}
-		return err
-	}
-	// Queued work runs on the slot's goroutine, so thousands of waiting callers keep small stacks.
-	level, _ := ctx.Value(priorityKey{}).(priority)
-	result := make(chan error, 1)
-	l.jobs[level] = append(l.jobs[level], func() {
-		if ctx.Err() != nil {
-			result <- context.Cause(ctx)
-		} else {
-			result <- work()
-		}
-	})
-	l.mutex.Unlock()
-	return <-result
-}
-
-func (l *cpuLimiter) runJobs(job func()) {
-	for ; job != nil; job = l.takeJob() {
-		job()
-		// The caller sends its result now, instead of after this goroutine's time slice.
-		runtime.Gosched()
-	}
-}
-
-// takeJob returns the next queued job, or frees the caller's slot and returns nil.
-func (l *cpuLimiter) takeJob() func() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for level := priorityCount - 1; level >= 0; level-- {
-		if queue := l.jobs[level]; len(queue) > 0 {
-			job := queue[0]
-			queue[0], l.jobs[level] = nil, queue[1:]
-			return job
-		}
-	}
-	l.freeSlots++
-	return nil
 }
 
 // requestWindow bounds concurrent downloads to its capacity.

@@ -120,13 +120,13 @@ type Shared struct {
 // NewShared returns a Shared whose cache holds cacheEntries results. Only devices without a store
 // use the cache.
 func NewShared(cacheEntries int) *Shared {
-	s := &Shared{limiter: &cpuLimiter{freeSlots: runtime.GOMAXPROCS(0)}}
+	s := &Shared{limiter: newCPULimiter(runtime.GOMAXPROCS(0))}
 	config := mls.Config{Identity: readIdentity, ValidateCredential: s.validateLeaf, MaxPastEpochs: korvelv1.MessageEpochWindow}
 	s.storedConfig, s.volatileConfig = new(config), new(config)
 	if cacheEntries > 0 {
 		s.volatileConfig.Cache = mls.NewCache(cacheEntries)
 		// Most receivers of a commit hold a slot only to wait for the one that verifies it.
-		s.limiter.freeSlots *= 16
+		s.limiter.freeSlots *= 4
 		s.parsedCommits = make([]atomic.Pointer[parsedCommit], parsedCommitCount)
 	}
 	return s

@@ -3,6 +3,7 @@ package device
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -39,19 +40,31 @@ type connection struct {
 	maintenanceTimer                               *time.Timer
 	backgroundWindow, downloadWindow, uploadWindow requestWindow
 
-	// mutex orders spawn before the Wait that follows close.
+	// mutex orders addWork before the Wait that follows close.
 	mutex      sync.RWMutex
 	goroutines sync.WaitGroup
 }
 
-// spawn runs work in a goroutine, unless c is closed.
-func (c *connection) spawn(work func()) bool {
+// addWork makes Disconnect wait for a call of c.goroutines.Done. It returns false if c is closed.
+func (c *connection) addWork() bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	if c.ctx.Err() != nil {
 		return false
 	}
-	c.goroutines.Go(work)
+	c.goroutines.Add(1)
+	return true
+}
+
+// spawn runs work in a goroutine, unless c is closed.
+func (c *connection) spawn(work func()) bool {
+	if !c.addWork() {
+		return false
+	}
+	go func() {
+		defer c.goroutines.Done()
+		work()
+	}()
 	return true
 }
 
@@ -104,6 +117,17 @@ func (d *Device) Disconnect() {
 		c.close(ErrOffline)
 		c.goroutines.Wait()
 	}
+}
+
+// SetClient replaces Config.Client for the next Connect. The device must be disconnected.
+func (d *Device) SetClient(client *transport.Client) error {
+	d.lifecycleMutex.Lock()
+	defer d.lifecycleMutex.Unlock()
+	if client == nil || d.connection.Load() != nil {
+		return fmt.Errorf("%w: SetClient needs a client and a disconnected device", ErrInvalidArgument)
+	}
+	d.config.Client = client
+	return nil
 }
 
 // resume follows each authentication. Push is soft state, so every head is compared again.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -50,6 +51,36 @@ func (t *transaction) applyIndexedRemoval() error {
 		t.addEvent(EventRemoved, &korvelv1.Record{Sequence: t.sequence}, nil)
 	}
 	return nil
+}
+
+// submitQueue has the queued records that continue the log applied in a CPU slot, with no goroutine
+// waiting for that. It returns false if followLog is needed instead or is already running.
+func (g *group) submitQueue() bool {
+	records, c := g.getApplicableRecords(), g.device.connection.Load()
+	if len(records) == 0 || c == nil || c.ctx.Err() != nil || g.followTask.requestCount.Load() > 0 {
+		return false
+	}
+	level := priorityHandshakes
+	if slices.ContainsFunc(records, func(record *korvelv1.Record) bool { return record.Kind == korvelv1.Record_MESSAGE }) {
+		level = priorityMessages
+	}
+	if bit := uint32(1) << level; g.submittedLevels.Or(bit)&bit == 0 {
+		g.device.config.Shared.limiter.submit(level, func() { g.applySubmittedQueue(c, bit) })
+	}
+	return true
+}
+
+func (g *group) applySubmittedQueue(c *connection, levelBit uint32) {
+	var err error
+	if c.addWork() {
+		err = g.updateActive(func(t *transaction) error { return t.applyQueuedRecords(0) })
+		c.goroutines.Done()
+	}
+	if g.submittedLevels.And(^levelBit); err != nil {
+		g.device.scheduleTask(&g.followTask, g.followLog)
+	} else {
+		g.schedule()
+	}
 }
 
 // applyQueue applies some of the queued records that continue the log.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -148,6 +149,8 @@ type group struct {
 	// commitMutex serialises this device's commits, except refreshes, which wait for nothing.
 	commitMutex, joinMutex              contextMutex
 	followTask, refreshTask, upkeepTask task
+	// submittedLevels has a bit for each priority at which a job for the queue is waiting or running.
+	submittedLevels atomic.Uint32
 
 	// stateMutex is held during computation, never during a network call. It precedes mutex.
 	stateMutex sync.Mutex
@@ -188,9 +191,12 @@ func (g *group) enqueue(head uint64, records []*korvelv1.Record, limit int) {
 	if len(records) == 0 || len(g.queue) >= limit {
 		return
 	}
-	queue := slices.Concat(g.queue, records)
-	slices.SortFunc(queue, func(a, b *korvelv1.Record) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	g.queue = slices.CompactFunc(queue, func(a, b *korvelv1.Record) bool { return a.Sequence == b.Sequence })
+	if len(g.queue)+len(records) > 1 {
+		records = slices.Concat(g.queue, records)
+		slices.SortFunc(records, func(a, b *korvelv1.Record) int { return cmp.Compare(a.Sequence, b.Sequence) })
+		records = slices.CompactFunc(records, func(a, b *korvelv1.Record) bool { return a.Sequence == b.Sequence })
+	}
+	g.queue = records
 	g.trimQueue()
 }
 
@@ -225,7 +231,7 @@ func (g *group) getQueuedSequence() uint64 {
 // schedule starts the background work that the view calls for. It does not block.
 func (g *group) schedule() {
 	d, view := g.device, g.getView()
-	if view.needsRecords() || view.needsJoin() || view.needsRemoval() {
+	if view.needsRecords() && !g.submitQueue() || view.needsJoin() || view.needsRemoval() {
 		d.scheduleTask(&g.followTask, g.followLog)
 	}
 	if d.config.DisableRefresh {

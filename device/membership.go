@@ -157,6 +157,9 @@ func (d *Device) SyncGroup(ctx context.Context, id GroupID) error {
 	return g.sync(ctx)
 }
 
+// SyncAccount reads the account, after which ListGroups has every group that the account lists.
+func (d *Device) SyncAccount(ctx context.Context) error { return d.account.sync(ctx) }
+
 // Sync reads the account, calls SyncGroup for each of its groups and waits for the store. A
 // connected device stays current without this; Sync is for a caller that must know that it is.
 // The account lists a group a moment after the commit that adds the user; SyncGroup has no such lag.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,8 +21,10 @@ var ErrClosed = errors.New("transport: closed")
 
 // Config describes how to reach the service.
 type Config struct {
-	// Addresses are the host:port addresses of the nodes. The first one tried is chosen at random.
+	// Addresses are the host:port addresses of the nodes.
 	Addresses []string
+	// PreferredAddress is tried first if it is among Addresses. Otherwise the first is chosen at random.
+	PreferredAddress string
 	// TLS verifies the nodes. Nil uses the system's roots.
 	TLS *tls.Config
 	// UseGRPC carries the frames over gRPC instead of WebSocket. Turn it on behind a proxy that passes
@@ -99,7 +102,11 @@ func (c *Client) maintainConnection() {
 	addresses := c.config.Addresses
 	readTimeout := minReadTimeout
 	failureCount := 0
-	for index := rand.IntN(1 << 20); c.ctx.Err() == nil; index++ {
+	index := slices.Index(addresses, c.config.PreferredAddress)
+	if index < 0 {
+		index = rand.IntN(1 << 20)
+	}
+	for ; c.ctx.Err() == nil; index++ {
 		address := addresses[index%len(addresses)]
 		conn, err := dialConnection(c.ctx, c.config, address, readTimeout)
 		if err == nil {
