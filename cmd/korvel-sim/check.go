@@ -10,38 +10,73 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvel.example/korvel/internal/sim/check"
+	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/plot"
 	"korvel.example/korvel/internal/sim/report"
 )
 
-// historyBytesPerPass bounds the compressed history that the checker holds in memory at once.
-const historyBytesPerPass = 256 << 20
-
 var errViolation = errors.New("a promise was broken")
 
-func newCheckCommand() *cobra.Command {
-	var reportPath string
+// reportFlags are the flags of the commands that turn histories into a report.
+type reportFlags struct{ reportPath, faultsPath string }
+
+func newReportCommand(use, description string, buildReport func(reportFlags, io.Writer, ...string) error) *cobra.Command {
+	var f reportFlags
 	command := &cobra.Command{
-		Use: "check HISTORY...", Short: "Merge and check saved histories, one from each worker", Args: cobra.MinimumNArgs(1),
+		Use: use, Short: description, Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			return checkHistories(command.OutOrStdout(), reportPath, paths...)
+			return buildReport(f, command.OutOrStdout(), paths...)
 		},
 	}
-	command.Flags().StringVar(&reportPath, "report", "", "write the JSON report to this file")
+	command.Flags().StringVar(&f.reportPath, "report", "", "write the JSON report to this file")
+	command.Flags().StringVar(&f.faultsPath, "faults", "", "JSON file of the faults that were injected into an external cluster")
 	return command
 }
 
-func checkHistories(output io.Writer, reportPath string, historyPaths ...string) error {
-	merged, result, err := check.CheckFiles(historyBytesPerPass, historyPaths...)
+func newCheckCommand() *cobra.Command {
+	return newReportCommand("check HISTORY...", "Merge and check saved histories, one from each worker", reportFlags.checkHistories)
+}
+
+func newSummarizeCommand() *cobra.Command {
+	return newReportCommand("summarize FILE...", "Report the measurements of any of a run's workers, with no check", reportFlags.summarizeHistories)
+}
+
+func (f reportFlags) checkHistories(output io.Writer, paths ...string) error {
+	return f.writeReport(output, check.CheckFiles, paths)
+}
+
+func (f reportFlags) summarizeHistories(output io.Writer, paths ...string) error {
+	fmt.Fprintln(output, "no promise is checked")
+	return f.writeReport(output, readUnchecked, paths)
+}
+
+func readUnchecked(paths ...string) (*history.History, *check.Result, error) {
+	files, err := history.OpenFiles(paths...)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer files.Close()
+	common, err := files.ReadCommon()
+	return common, &check.Result{Revocations: make([]check.RevocationResult, len(common.GetRevocations()))}, err
+}
+
+func (f reportFlags) writeReport(output io.Writer, readFiles func(...string) (*history.History, *check.Result, error), paths []string) error {
+	faults, err := readExternalFaults(f.faultsPath)
 	if err != nil {
 		return err
 	}
-	r := report.Build(merged, result)
+	common, result, err := readFiles(paths...)
+	if err != nil {
+		return err
+	}
+	// External faults are timed by another clock, so they excuse nothing in the check.
+	common.Faults = append(common.Faults, faults...)
+	r := report.Build(common, result)
 	r.WriteSummary(output)
-	if reportPath != "" {
+	if f.reportPath != "" {
 		var data []byte
 		if data, err = json.MarshalIndent(r, "", "  "); err == nil {
-			err = os.WriteFile(reportPath, append(data, '\n'), 0o666)
+			err = os.WriteFile(f.reportPath, append(data, '\n'), 0o666)
 		}
 	}
 	if len(r.Violations) > 0 {
@@ -51,6 +86,36 @@ func checkHistories(output io.Writer, reportPath string, historyPaths ...string)
 		err = errors.Join(err, fmt.Errorf("%d steps of the workload failed, the first: %s", len(r.Errors), r.Errors[0]))
 	}
 	return err
+}
+
+// readExternalFaults returns no faults for an empty path.
+func readExternalFaults(path string) (faults []*history.Fault, err error) {
+	if path == "" {
+		return nil, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var entries []struct {
+		Kind, Target string
+		Nodes        []uint32
+		Start, End   float64
+	}
+	decoder := json.NewDecoder(file)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&entries); err != nil {
+		return nil, fmt.Errorf("%s is not a list of faults: %w", path, err)
+	}
+	for index, e := range entries {
+		if e.Start <= 0 || e.End < e.Start {
+			return nil, fmt.Errorf("%s: fault %d has start %f and end %f, expected Unix times in ascending order", path, index, e.Start, e.End)
+		}
+		interval := &history.Interval{Start: int64(e.Start * 1e6), End: int64(e.End * 1e6)}
+		faults = append(faults, &history.Fault{Kind: e.Kind, Target: e.Target, Nodes: e.Nodes, Interval: interval})
+	}
+	return faults, nil
 }
 
 func newPlotCommand() *cobra.Command {

@@ -26,6 +26,7 @@ func main() {
 	localcluster.RunNodeIfRequested()
 	sibling.RunIfRequested()
 	probe.RunIfRequested()
+	limitResources()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	if stop(); err == nil {
@@ -40,6 +41,6 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "korvel-sim", Short: "Run workloads and check Korvel's promises", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newPlanCommand(), newPlotCommand())
+	root.AddCommand(newRunCommand(), newCheckCommand(), newSummarizeCommand(), newPlanCommand(), newPlotCommand())
 	return root
 }

@@ -36,8 +36,8 @@ func runCommand(ctx context.Context, arguments ...string) error {
 	return command.ExecuteContext(ctx)
 }
 
-// runForReport runs a command that writes a report, and requires a verified revocation in it.
-func runForReport(t *testing.T, arguments ...string) (r report.Report) {
+// readReport runs a command that writes a report.
+func readReport(t *testing.T, arguments ...string) (r report.Report) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "report.json")
 	err := runCommand(t.Context(), append(arguments, "--report", path)...)
@@ -45,6 +45,13 @@ func runForReport(t *testing.T, arguments ...string) (r report.Report) {
 	if decodeErr := json.Unmarshal(data, &r); err != nil || decodeErr != nil {
 		t.Fatalf("%v: %v, %v, violations %+v", arguments, err, decodeErr, r.Violations)
 	}
+	return r
+}
+
+// runForReport is readReport, and requires a verified revocation.
+func runForReport(t *testing.T, arguments ...string) report.Report {
+	t.Helper()
+	r := readReport(t, arguments...)
 	if v := r.Revocations[0]; v.DoneMs == nil || v.GroupCount < 5 || v.VerifiedGroupCount != v.GroupCount || r.Population.UserCount != 16 {
 		t.Errorf("revocation = %+v, population = %+v; expected at least 5 groups, all verified, and 16 users", v, r.Population)
 	}
@@ -73,19 +80,40 @@ func TestWorkersShareAnExternalCluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer cluster.Close()
-	workers, ctx := errgroup.WithContext(t.Context())
-	historyPaths := []string{filepath.Join(t.TempDir(), "history"), filepath.Join(t.TempDir(), "history")}
-	for index, path := range historyPaths {
-		workers.Go(func() error {
-			return runCommand(ctx, "run", tinyWorkload, "--skip-faults", "--history", path, "--worker-count=2", "--worker-index", strconv.Itoa(index),
-				"--profile", cluster.ProfilePath())
-		})
+	const workerCount = 4
+	directory := t.TempDir()
+	runWorkers := func(listFlags func(path string) []string) {
+		workers, ctx := errgroup.WithContext(t.Context())
+		for index := range workerCount {
+			arguments := []string{
+				"run", tinyWorkload, "--profile", cluster.ProfilePath(), "--skip-faults", "--sibling-worker-count=1", "--probe-worker",
+				"--worker-count", strconv.Itoa(workerCount), "--worker-index", strconv.Itoa(index),
+			}
+			workers.Go(func() error {
+				return runCommand(ctx, append(arguments, listFlags(filepath.Join(directory, strconv.Itoa(index)))...)...)
+			})
+		}
+		if err := workers.Wait(); err != nil {
+			t.Fatal(err)
+		}
 	}
-	if err := workers.Wait(); err != nil {
+	runWorkers(func(string) []string { return []string{"--save-population", directory} })
+	runWorkers(func(path string) []string {
+		return []string{"--load-population", directory, "--history", path + ".history", "--measurements", path + ".measurements"}
+	})
+	historyPaths, _ := filepath.Glob(filepath.Join(directory, "*.history"))
+	checked := runForReport(t, append([]string{"check"}, historyPaths...)...)
+	if checked.LoadGenerator.WorkerCount != workerCount {
+		t.Errorf("workers = %d, expected %d", checked.LoadGenerator.WorkerCount, workerCount)
+	}
+
+	faultsPath := filepath.Join(directory, "faults.json")
+	if err := os.WriteFile(faultsPath, []byte(`[{"kind": "kill", "nodes": [2], "start": 1, "end": 1e10}]`), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if r := runForReport(t, "check", historyPaths[0], historyPaths[1]); r.LoadGenerator.WorkerCount != 2 {
-		t.Errorf("workers = %d, expected 2", r.LoadGenerator.WorkerCount)
+	r := readReport(t, "summarize", filepath.Join(directory, "3.measurements"), "--faults", faultsPath)
+	if r.Probe.Latencies != checked.Probe.Latencies || len(r.Faults) != 1 || r.Probe.OutsideFaults.AckMs.SampleCount > 0 || len(r.Checked) > 0 {
+		t.Errorf("summarize = %+v, expected the probe's latencies, all within one fault, and no check", r)
 	}
 }
 
@@ -93,6 +121,7 @@ func TestRunRefusesInconsistentFlags(t *testing.T) {
 	for flags, expected := range map[string]string{
 		"--worker-index=1":       "less than --worker-count",
 		"--worker-count=2":       "needs --profile",
+		"--probe-worker":         "must reserve",
 		"--report=absent/r.json": "absent",
 	} {
 		if err := runCommand(t.Context(), "run", tinyWorkload, flags); err == nil || !strings.Contains(err.Error(), expected) {

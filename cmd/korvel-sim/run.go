@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,9 +19,6 @@ import (
 	"korvel.example/korvel/internal/sim/runner"
 	"korvel.example/korvel/internal/sim/workload"
 )
-
-// workerGCPercent halves the collector's work on the heap of the background devices.
-const workerGCPercent = 200
 
 type runFlags struct {
 	runner.Options
@@ -65,18 +61,26 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&f.SavePopulation, "save-population", "", "only build the population, and save it in this directory")
 	flags.StringVar(&f.LoadPopulation, "load-population", "", "start from the population saved in this directory")
 	flags.IntVar(&f.WorkerIndex, "worker-index", 0, "this worker's index, from 0")
-	flags.IntVar(&f.WorkerCount, "worker-count", 1, "number of workers")
+	flags.IntVar(&f.Workers.Count, "worker-count", 1, "number of workers")
+	flags.IntVar(&f.Workers.SiblingCount, "sibling-worker-count", 0, "reserve this many of the first workers for revoked users and their siblings")
+	flags.BoolVar(&f.Workers.ReservesProbeWorker, "probe-worker", false, "reserve the last worker for the latency probe")
+	flags.DurationVar(&f.StartDelay, "start-delay", 0, "wait this long between announcing and starting the measured phase")
+	flags.StringVar(&f.MeasurementsPath, "measurements", "", "write the measurements to this file before verification, for the summarize command")
 	flags.StringVar(&f.pprofAddress, "pprof-address", "", "serve this worker's /debug/pprof at host:port")
 	return command
 }
 
 func (f *runFlags) validateFlags() error {
 	switch hasFaults := len(f.Workload.Faults) > 0 || f.Workload.RandomFaults != nil; {
-	case f.WorkerIndex < 0 || f.WorkerIndex >= f.WorkerCount:
-		return fmt.Errorf("--worker-index is %d, expected at least 0 and less than --worker-count %d", f.WorkerIndex, f.WorkerCount)
+	case f.WorkerIndex < 0 || f.WorkerIndex >= f.Workers.Count:
+		return fmt.Errorf("--worker-index is %d, expected at least 0 and less than --worker-count %d", f.WorkerIndex, f.Workers.Count)
+	case f.Workers.SiblingCount < 0 || f.Workers.CountBackgroundWorkers() < 1:
+		return fmt.Errorf("--sibling-worker-count %d and --probe-worker must reserve from 0 to %d workers", f.Workers.SiblingCount, f.Workers.Count-1)
+	case f.StartDelay < 0:
+		return fmt.Errorf("--start-delay %v is negative", f.StartDelay)
 	case f.SavePopulation != "" && f.LoadPopulation+f.HistoryPath+f.reportPath != "":
 		return errors.New("--save-population excludes --load-population, --history and --report")
-	case f.WorkerCount > 1 && (f.External == nil || f.HistoryPath+f.SavePopulation == "" || f.reportPath != ""):
+	case f.Workers.Count > 1 && (f.External == nil || f.HistoryPath+f.SavePopulation == "" || f.reportPath != ""):
 		return errors.New("--worker-count above 1 needs --profile and --history, and no --report: `korvel-sim check` merges the histories")
 	case f.skipFaults && f.External == nil:
 		return errors.New("--skip-faults needs --profile")
@@ -103,9 +107,6 @@ func startProfiler(address string) error {
 }
 
 func (f *runFlags) runWorkload(command *cobra.Command) (err error) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(workerGCPercent)
-	}
 	if err = os.MkdirAll(cmp.Or(f.parentDirectory, os.TempDir()), 0o700); err != nil {
 		return err
 	}
@@ -116,10 +117,10 @@ func (f *runFlags) runWorkload(command *cobra.Command) (err error) {
 		defer os.RemoveAll(f.Directory)
 	}
 	f.HistoryPath, f.Progress = cmp.Or(f.HistoryPath, filepath.Join(f.Directory, "history")), command.ErrOrStderr()
-	if err := runner.Run(command.Context(), f.Options); err != nil || f.WorkerCount > 1 || f.SavePopulation != "" {
+	if err := runner.Run(command.Context(), f.Options); err != nil || f.Workers.Count > 1 || f.SavePopulation != "" {
 		return err
 	}
-	return checkHistories(command.OutOrStdout(), f.reportPath, f.HistoryPath)
+	return reportFlags{reportPath: f.reportPath}.checkHistories(command.OutOrStdout(), f.HistoryPath)
 }
 
 func newPlanCommand() *cobra.Command {
@@ -130,12 +131,16 @@ func newPlanCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			p, membershipCount := plan.Build(w), 0
+			p, groupCount, membershipCount := plan.New(w), 0, 0
+			for _, organization := range p.Organizations {
+				p.BuildGroups(organization)
+				groupCount += len(organization.Groups)
+			}
 			for _, user := range p.Users {
 				membershipCount += user.GroupCount
 			}
 			fmt.Fprintf(command.OutOrStdout(), "%q: %d users, %d devices, %d groups, %d memberships, %d revocations, %d faults\n",
-				w.Name, len(p.Users), p.DeviceCount, len(p.Groups), membershipCount, len(p.Revocations), len(p.ListFaults()))
+				w.Name, len(p.Users), p.DeviceCount, groupCount, membershipCount, len(p.Revocations), len(p.ListFaults()))
 			return nil
 		},
 	}

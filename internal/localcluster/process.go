@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
-	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 
 	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/priority"
 )
 
 const (
@@ -97,11 +97,8 @@ func (n *Node) startProcess() error {
 }
 
 func (n *Node) superviseProcess(p *childProcess, started chan<- error) {
-	// Linux sends the parent-death signal when the thread that started the child exits.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	portMutex.Lock()
-	err := p.command.Start()
+	err := priority.StartCommand(p.command)
 	portMutex.Unlock()
 	if started <- err; err != nil {
 		return

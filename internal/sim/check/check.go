@@ -8,6 +8,7 @@ package check
 
 import (
 	"fmt"
+	"sync"
 
 	"korvel.example/korvel/internal/sim/history"
 )
@@ -26,7 +27,7 @@ type RevocationResult struct {
 	GroupCount, VerifiedGroupCount, MaxAttemptCount int
 }
 
-// Result is the outcome of CheckHistory. Revocations is parallel to the history's.
+// Result is the outcome of CheckFiles. Revocations is parallel to the history's.
 type Result struct {
 	Violations      []Violation
 	ViolationCounts map[string]uint64
@@ -39,30 +40,56 @@ type deviceGroup struct {
 	group  uint64
 }
 
-type checker struct {
-	*Result
-	history       *history.History
+// run holds what the checks of all partitions share.
+type run struct {
+	common        *history.History
 	devices       map[uint32]*history.Device
 	devicesByUser map[uint32][]*history.Device
-	attempts      map[uint32][]*history.Attempt // by device
-	claims        map[uint32][]*history.Attempt // by the KeyPackage's user
-	groups        map[uint64]*group
-	groupsByUser  map[uint32][]*group
-	streams       map[deviceGroup]*history.Stream
+	exposures     map[deviceGroup]*history.Exposure // by stolen device
+
+	leafKeyMutex     sync.Mutex
+	commitsByLeafKey map[uint64]uint64
 }
 
-// CheckHistory checks h against every promise.
-func CheckHistory(h *history.History) *Result {
-	result := &Result{
-		Violations: []Violation{}, ViolationCounts: map[string]uint64{},
-		CheckedCounts: map[string]uint64{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0, "P6": 0, "P7": 0},
+func newRun(common *history.History) *run {
+	r := &run{
+		common: common, devices: map[uint32]*history.Device{}, devicesByUser: map[uint32][]*history.Device{},
+		exposures: map[deviceGroup]*history.Exposure{}, commitsByLeafKey: map[uint64]uint64{},
 	}
-	result.addHistory(h)
-	return result
+	for _, device := range common.Devices {
+		r.devices[device.Index] = device
+		r.devicesByUser[device.User] = append(r.devicesByUser[device.User], device)
+	}
+	for _, revocation := range common.Revocations {
+		for _, exposure := range revocation.Exposures {
+			r.exposures[deviceGroup{revocation.StolenDevice, exposure.Group}] = exposure
+		}
+	}
+	return r
 }
 
-func (r *Result) addHistory(h *history.History) {
-	c := newChecker(h, r)
+// claimLeafKey reports whether no other commit has had the leaf key of commit.
+func (r *run) claimLeafKey(commit *history.Attempt) bool {
+	r.leafKeyMutex.Lock()
+	defer r.leafKeyMutex.Unlock()
+	return loadOrStore(r.commitsByLeafKey, commit.GenerationDigest, commit.Digest) == commit.Digest
+}
+
+// checker checks one partition.
+type checker struct {
+	*Result
+	*run
+	history      *history.History
+	attempts     map[uint32][]*history.Attempt // by device
+	claims       map[uint32][]*history.Attempt // by the KeyPackage's user
+	groups       map[uint64]*group
+	groupsByUser map[uint32][]*group
+	streams      map[deviceGroup]*history.Stream
+}
+
+// checkPartition checks h, which is a partition or the common entries, against every promise.
+func (r *run) checkPartition(h *history.History) *Result {
+	c := r.newChecker(h)
 	for _, log := range h.Logs {
 		c.checkLog(c.groups[log.Group])
 	}
@@ -72,21 +99,22 @@ func (r *Result) addHistory(h *history.History) {
 	c.checkObservations()
 	c.checkGenerations()
 	c.checkStreams()
-	for _, revocation := range h.Revocations {
+	for _, revocation := range r.common.Revocations {
 		c.Revocations = append(c.Revocations, c.checkRevocation(revocation))
 	}
+	return c.Result
 }
 
-func newChecker(h *history.History, result *Result) *checker {
+func (r *run) newChecker(h *history.History) *checker {
+	result := &Result{
+		Violations: []Violation{}, ViolationCounts: map[string]uint64{},
+		CheckedCounts: map[string]uint64{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0, "P6": 0, "P7": 0},
+	}
 	c := &checker{
-		Result: result, history: h, devices: map[uint32]*history.Device{}, devicesByUser: map[uint32][]*history.Device{},
+		Result: result, run: r, history: h,
 		attempts: map[uint32][]*history.Attempt{}, claims: map[uint32][]*history.Attempt{},
 		groups: map[uint64]*group{}, groupsByUser: map[uint32][]*group{},
 		streams: make(map[deviceGroup]*history.Stream, len(h.Streams)),
-	}
-	for _, device := range h.Devices {
-		c.devices[device.Index] = device
-		c.devicesByUser[device.User] = append(c.devicesByUser[device.User], device)
 	}
 	for _, log := range h.Logs {
 		g := newGroup(log)
@@ -97,7 +125,7 @@ func newChecker(h *history.History, result *Result) *checker {
 	}
 	for _, attempt := range h.Attempts {
 		c.attempts[attempt.Device] = append(c.attempts[attempt.Device], attempt)
-		if g := c.groups[attempt.Group]; g != nil && isWrite(attempt) {
+		if g := c.groups[attempt.Group]; g != nil && attempt.IsWrite() {
 			g.attemptsByDigest[attempt.Digest] = append(g.attemptsByDigest[attempt.Digest], attempt)
 		} else if attempt.Operation == history.Attempt_CLAIM {
 			c.claims[attempt.User] = append(c.claims[attempt.User], attempt)
@@ -127,10 +155,6 @@ func (c *checker) require(promise string, holds bool, format string, arguments .
 		c.addViolation(promise, format, arguments...)
 	}
 	return holds
-}
-
-func isWrite(attempt *history.Attempt) bool {
-	return attempt.Operation == history.Attempt_SEND || attempt.Operation == history.Attempt_COMMIT
 }
 
 // loadOrStore returns the value first stored under key.

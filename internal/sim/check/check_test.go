@@ -66,7 +66,7 @@ func buildValidHistory() *history.History {
 }
 
 func TestValidHistoryPassesEveryPromise(t *testing.T) {
-	result := CheckHistory(buildValidHistory())
+	result := checkHistory(t, buildValidHistory())
 	if expected := (RevocationResult{1, 1, 1}); len(result.Violations) > 0 || result.Revocations[0] != expected {
 		t.Fatalf("result = %+v, expected no violation and %+v", result, expected)
 	}
@@ -142,7 +142,7 @@ func TestEachCheckCanFail(t *testing.T) {
 	} {
 		h := buildValidHistory()
 		test.mutate(h)
-		violations := CheckHistory(h).Violations
+		violations := checkHistory(t, h).Violations
 		if !slices.ContainsFunc(violations, func(v Violation) bool { return v.Promise == test.promise && strings.Contains(v.Detail, test.detail) }) {
 			t.Errorf("violations = %+v, expected %s with %q", violations, test.promise, test.detail)
 		}
@@ -172,7 +172,7 @@ func TestPermittedOutcomesAreNoViolation(t *testing.T) {
 	} {
 		h := buildValidHistory()
 		mutate(h, h.Revocations[0])
-		if violations := CheckHistory(h).Violations; len(violations) > 0 {
+		if violations := checkHistory(t, h).Violations; len(violations) > 0 {
 			t.Errorf("%s: violations = %+v, expected none", name, violations)
 		}
 	}

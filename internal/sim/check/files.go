@@ -1,91 +1,71 @@
 package check
 
 import (
-	"os"
-	"slices"
-	"sync"
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/internal/sim/history"
 )
 
-// CheckFiles checks the history in paths, one file from each worker. It returns the result, and a
-// history that holds at least the revocations, faults and summaries.
-//
-// Files larger than bytesPerPass in total are checked in passes. The first takes the groups of
-// revoked users and all entries that belong to no log. The others split the remaining groups.
-func CheckFiles(bytesPerPass int64, paths ...string) (*history.History, *Result, error) {
-	var totalBytes int64
-	for _, path := range paths {
-		info, err := os.Stat(path)
-		if err != nil {
-			return nil, nil, err
-		}
-		totalBytes += info.Size()
-	}
-	passCount, findPass := uint64(1), func(uint64) uint64 { return 0 }
-	if totalBytes > bytesPerPass {
-		hasRevokedUser, err := findRevokedGroups(paths)
-		if err != nil {
-			return nil, nil, err
-		}
-		passCount = uint64(totalBytes/bytesPerPass) + 2
-		findPass = func(group uint64) uint64 {
-			if hasRevokedUser[group] {
-				return 0
-			}
-			return 1 + group%(passCount-1)
-		}
-	}
-	first, err := readPass(paths, 0, findPass)
+// maxLoadedPartitions bounds the share of a history that is in memory at once.
+const maxLoadedPartitions = 16
+
+// CheckFiles checks the history in paths, one file from each worker, by partition and in parallel.
+// It returns the common entries and the result.
+func CheckFiles(paths ...string) (*history.History, *Result, error) {
+	files, err := history.OpenFiles(paths...)
 	if err != nil {
 		return nil, nil, err
 	}
-	result := CheckHistory(first)
-	first = &history.History{Revocations: first.Revocations, Faults: first.Faults, Summaries: first.Summaries}
-	for pass := uint64(1); pass < passCount; pass++ {
-		h, err := readPass(paths, pass, findPass)
-		if err != nil {
-			return nil, nil, err
-		}
-		result.addHistory(h)
-	}
-	return first, result, nil
-}
-
-// findRevokedGroups returns the groups in whose log a revoked user has ever had a leaf.
-func findRevokedGroups(paths []string) (map[uint64]bool, error) {
-	accounts, err := readPass(paths, 0, func(uint64) uint64 { return 1 })
+	defer files.Close()
+	common, err := files.ReadCommon()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	isRevoked, groups := map[uint32]bool{}, map[uint64]bool{}
-	for _, revocation := range accounts.Revocations {
-		isRevoked[revocation.User] = true
+	if expected := int(common.Summaries[0].WorkerCount); len(paths) != expected {
+		return nil, nil, fmt.Errorf("%w: %d files, expected one from each of %d workers", history.ErrMalformed, len(paths), expected)
 	}
-	var mutex sync.Mutex
-	_, err = history.ReadFiles(func(chunk *history.History) {
-		for _, log := range chunk.Logs {
-			if slices.ContainsFunc(log.Leaves, func(leaf *history.LeafChange) bool { return isRevoked[leaf.User] }) {
-				mutex.Lock()
-				groups[log.Group] = true
-				mutex.Unlock()
+	r, results := newRun(common), make([]*Result, history.PartitionCount)
+	var tasks errgroup.Group
+	tasks.SetLimit(min(runtime.GOMAXPROCS(0), maxLoadedPartitions))
+	for index := range results {
+		tasks.Go(func() error {
+			partition, err := files.ReadPartition(index)
+			if err == nil {
+				results[index] = r.checkPartition(partition)
 			}
-		}
-		*chunk = history.History{Summaries: chunk.Summaries}
-	}, paths...)
-	return groups, err
+			return err
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		return nil, nil, err
+	}
+	total := r.checkPartition(common)
+	for _, result := range results {
+		total.mergeResult(result)
+	}
+	return common, total, nil
 }
 
-func readPass(paths []string, pass uint64, findPass func(group uint64) uint64) (*history.History, error) {
-	return history.ReadFiles(func(h *history.History) {
-		h.Attempts = slices.DeleteFunc(h.Attempts, func(a *history.Attempt) bool {
-			return isWrite(a) && findPass(a.Group) != pass || !isWrite(a) && pass > 0
-		})
-		h.Observations = slices.DeleteFunc(h.Observations, func(o *history.Observation) bool { return findPass(o.Group) != pass })
-		h.Streams = slices.DeleteFunc(h.Streams, func(s *history.Stream) bool { return findPass(s.Group) != pass })
-		h.Logs = slices.DeleteFunc(h.Logs, func(l *history.GroupLog) bool { return findPass(l.Group) != pass })
-		if pass > 0 {
-			h.Generations, h.Pushes, h.Revocations = nil, nil, nil
+func (r *Result) mergeResult(other *Result) {
+	describedCounts := map[string]uint64{}
+	for _, violation := range other.Violations {
+		if describedCounts[violation.Promise]++; r.ViolationCounts[violation.Promise]+describedCounts[violation.Promise] <= maxViolationsPerPromise {
+			r.Violations = append(r.Violations, violation)
 		}
-	}, paths...)
+	}
+	for promise, count := range other.ViolationCounts {
+		r.ViolationCounts[promise] += count
+	}
+	for promise, count := range other.CheckedCounts {
+		r.CheckedCounts[promise] += count
+	}
+	for index, part := range other.Revocations {
+		total := &r.Revocations[index]
+		total.GroupCount += part.GroupCount
+		total.VerifiedGroupCount += part.VerifiedGroupCount
+		total.MaxAttemptCount = max(total.MaxAttemptCount, part.MaxAttemptCount)
+	}
 }

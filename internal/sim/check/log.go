@@ -36,13 +36,13 @@ func (c *checker) checkLog(g *group) {
 // checkAcknowledgements checks that each acknowledged write is in the final log at its sequence
 // (P1, P7), and that no epoch, generation ID or derived leaf key served two writes (P4).
 func (c *checker) checkAcknowledgements() {
-	byEpoch, byGenerationID, byLeafKey := map[groupValue]uint64{}, map[groupValue]uint64{}, map[uint64]uint64{}
+	byEpoch, byGenerationID := map[groupValue]uint64{}, map[groupValue]uint64{}
 	for _, a := range c.history.Attempts {
 		isCommit := a.Operation == history.Attempt_COMMIT
-		if isCommit && a.GenerationDigest != 0 && c.isViolated("P4", loadOrStore(byLeafKey, a.GenerationDigest, a.Digest) == a.Digest) {
+		if isCommit && a.GenerationDigest != 0 && c.isViolated("P4", c.claimLeafKey(a)) {
 			c.addViolation("P4", "group %d: device %d reused the leaf key of another commit in epoch %d", a.Group, a.Device, a.Epoch)
 		}
-		if !isWrite(a) || !a.IsAccepted() {
+		if !a.IsWrite() || !a.IsAccepted() {
 			continue
 		}
 		kind := korvelv1.Record_MESSAGE
@@ -78,10 +78,10 @@ func (c *checker) checkRefusals() {
 
 // checkQuorumLosses checks that no write was both first sent and accepted without a quorum (P5).
 func (c *checker) checkQuorumLosses() {
-	for _, fault := range c.history.Faults {
+	for _, fault := range c.common.Faults {
 		startedEarlier := func(a *history.Attempt) bool { return a.Start <= fault.Interval.GetStart() }
 		for _, a := range c.history.Attempts {
-			if !isWrite(a) || a.Start+a.Duration >= fault.Interval.GetEnd() || !slices.Contains(fault.GroupsWithoutQuorum, a.Group) {
+			if !a.IsWrite() || a.Start+a.Duration >= fault.Interval.GetEnd() || !slices.Contains(fault.GroupsWithoutQuorum, a.Group) {
 				continue
 			}
 			if g := c.groups[a.Group]; g != nil && !slices.ContainsFunc(g.attemptsByDigest[a.Digest], startedEarlier) {

@@ -25,23 +25,19 @@ func (c *checker) checkRevocation(revocation *history.Revocation) RevocationResu
 	for _, device := range c.devicesByUser[r.User] {
 		if device.Drained {
 			r.siblings = append(r.siblings, device)
-			c.require("P4", device.StateDigest == r.siblings[0].StateDigest,
-				"user %d: siblings %d and %d have different state digests", r.User, r.siblings[0].Index, device.Index)
 		}
 	}
 	r.checkKeyPackages()
 	r.checkLockout()
-	r.checkOutcome()
-	exposures := map[uint64]*history.Exposure{}
-	for _, exposure := range r.Exposures {
-		exposures[exposure.Group] = exposure
+	if c.history == c.common {
+		r.checkOutcome()
 	}
 	result := RevocationResult{MaxAttemptCount: r.computeMaxAttemptCount()}
 	for _, g := range c.groupsByUser[r.User] {
 		refresh, isRefreshed := r.checkStatus(g)
 		if g.isMember(r.User) {
 			result.GroupCount++
-			if isRefreshed && r.Done != 0 && r.verifyGroup(g, refresh, exposures[g.Group]) {
+			if isRefreshed && r.Done != 0 && r.verifyGroup(g, refresh, c.exposures[deviceGroup{r.StolenDevice, g.Group}]) {
 				result.VerifiedGroupCount++
 			}
 		}
@@ -95,8 +91,12 @@ func (r *revocationChecker) checkLockout() {
 	}
 }
 
-// checkOutcome checks the parts of P3 that concern the whole account.
+// checkOutcome checks the parts of P3 and P4 that concern the whole account.
 func (r *revocationChecker) checkOutcome() {
+	for _, sibling := range r.siblings {
+		r.require("P4", sibling.StateDigest == r.siblings[0].StateDigest,
+			"user %d: siblings %d and %d have different state digests", r.User, r.siblings[0].Index, sibling.Index)
+	}
 	elapsed := r.computeBoundedTime()
 	r.require("P3", elapsed <= RefreshBound, "user %d: not done after %v with a sibling online and a quorum", r.User, elapsed)
 	r.require("P3", r.ExposedRevocationCount == 0, "user %d: the stolen state derived a derivation epoch from after its revocation", r.User)
@@ -173,14 +173,14 @@ func (r *revocationChecker) computeBoundedTime() (total time.Duration) {
 	for _, uptime := range r.SiblingUptimes {
 		times = append(times, uptime.Start, uptime.End)
 	}
-	for _, fault := range r.history.Faults {
+	for _, fault := range r.common.Faults {
 		times = append(times, fault.Interval.GetStart(), fault.Interval.GetEnd())
 	}
 	slices.Sort(times)
 	for index, start := range times[:len(times)-1] {
 		containsStart := func(i *history.Interval) bool { return i.GetStart() <= start && start < i.GetEnd() }
 		faultyNodeCount := 0
-		for _, fault := range r.history.Faults {
+		for _, fault := range r.common.Faults {
 			if containsStart(fault.Interval) {
 				faultyNodeCount += len(fault.Nodes)
 			}

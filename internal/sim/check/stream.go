@@ -11,7 +11,7 @@ func (c *checker) checkStreams() {
 	for _, stream := range c.history.Streams {
 		c.checkRuns(stream)
 	}
-	for _, device := range c.history.Devices {
+	for _, device := range c.common.Devices {
 		if !device.Drained {
 			continue
 		}

@@ -2,145 +2,160 @@
 package history
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sync/errgroup"
 )
 
-// A history file is fileHeader, then a zstd stream of length-prefixed History messages.
+// A history file is fileHeader, then chunks. A chunk is its partition (16 bits), its length (32 bits)
+// and a History message compressed with zstd. The summary is in the last chunk.
 const (
-	fileHeader    = "korvel history 1\n"
-	maxChunkBytes = 256 << 20
+	fileHeader       = "korvel history 2\n"
+	chunkHeaderBytes = 6
+	maxChunkBytes    = 256 << 20
 )
+
+// PartitionCount is the number of partitions, which can be read and checked separately. One
+// partition holds all the writes, observations, streams, pushes and the log of a group, and one
+// holds all the generations of a device. Every other entry is common to all partitions.
+const PartitionCount = 256
+
+const commonPartition = PartitionCount
 
 // ErrMalformed is returned for a file that is not a complete history of a supported version.
 var ErrMalformed = errors.New("malformed history")
 
-type fileWriter struct {
-	file       *os.File
-	compressor *zstd.Encoder
-}
+// The constructors fail only for invalid options.
+var (
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxChunkBytes))
+)
 
-func createFile(path string) (*fileWriter, error) {
-	file, err := os.Create(path)
-	if err != nil {
-		return nil, err
-	}
-	compressor, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest))
-	if err == nil {
-		_, err = file.WriteString(fileHeader)
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return &fileWriter{file, compressor}, nil
-}
-
-func (w *fileWriter) writeChunk(chunk *History) error {
+func writeChunk(output io.Writer, partition int, chunk *History) error {
 	data, err := chunk.MarshalVT()
-	if err == nil {
-		_, err = w.compressor.Write(append(binary.AppendUvarint(nil, uint64(len(data))), data...))
+	if err != nil {
+		return err
+	}
+	encoded := compressor.EncodeAll(data, make([]byte, chunkHeaderBytes, chunkHeaderBytes+len(data)))
+	binary.BigEndian.PutUint16(encoded, uint16(partition))
+	binary.BigEndian.PutUint32(encoded[2:], uint32(len(encoded)-chunkHeaderBytes))
+	_, err = output.Write(encoded)
+	return err
+}
+
+type chunkLocation struct {
+	file           *os.File
+	offset, length int64
+}
+
+// Files reads the histories of several workers. It is safe for concurrent use.
+type Files struct {
+	files  []*os.File
+	chunks [PartitionCount + 1][]chunkLocation
+}
+
+// OpenFiles opens and indexes the history files at paths.
+func OpenFiles(paths ...string) (*Files, error) {
+	f := &Files{}
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, errors.Join(err, f.Close())
+		}
+		f.files = append(f.files, file)
+		if err := f.indexChunks(file); err != nil {
+			return nil, errors.Join(markMalformed(file, err), f.Close())
+		}
+	}
+	return f, nil
+}
+
+func markMalformed(file *os.File, err error) error {
+	return fmt.Errorf("%s: %w: %w", file.Name(), ErrMalformed, err)
+}
+
+func (f *Files) indexChunks(file *os.File) error {
+	header := make([]byte, len(fileHeader))
+	if _, err := io.ReadFull(file, header); err != nil || string(header) != fileHeader {
+		return fmt.Errorf("header is %q, expected %q", header, fileHeader)
+	}
+	size, err := file.Seek(0, io.SeekEnd)
+	for offset := int64(len(fileHeader)); offset < size; {
+		if _, err := file.ReadAt(header[:chunkHeaderBytes], offset); err != nil {
+			return err
+		}
+		partition, chunk := binary.BigEndian.Uint16(header), chunkLocation{file, offset + chunkHeaderBytes, int64(binary.BigEndian.Uint32(header[2:]))}
+		if partition > commonPartition || chunk.length > min(maxChunkBytes, size-chunk.offset) {
+			return fmt.Errorf("chunk at offset %d of %d has partition %d and length %d", offset, size, partition, chunk.length)
+		}
+		f.chunks[partition], offset = append(f.chunks[partition], chunk), chunk.offset+chunk.length
 	}
 	return err
 }
 
-func (w *fileWriter) close() error { return errors.Join(w.compressor.Close(), w.file.Close()) }
-
-// ReadFiles merges the history files of one run, which needs exactly one file from each worker.
-// filterChunk, if not nil, is called concurrently with each part of a file, and may delete entries
-// other than summaries.
-func ReadFiles(filterChunk func(*History), paths ...string) (*History, error) {
-	histories := make([]*History, len(paths))
-	var readers errgroup.Group
-	readers.SetLimit(runtime.GOMAXPROCS(0))
-	for index, path := range paths {
-		readers.Go(func() (err error) {
-			if histories[index], err = readFile(path, filterChunk); err != nil {
-				return fmt.Errorf("%s: %w", path, err)
-			}
-			return nil
-		})
+// Close closes the files.
+func (f *Files) Close() (err error) {
+	for _, file := range f.files {
+		err = errors.Join(err, file.Close())
 	}
-	if err := readers.Wait(); err != nil {
-		return nil, err
-	}
-	merged, seenWorkers := &History{}, map[uint32]bool{}
-	for index, h := range histories {
-		if len(h.Summaries) != 1 {
-			return nil, fmt.Errorf("%s: %w: no summary, so the worker did not finish", paths[index], ErrMalformed)
-		}
-		summary, first := h.Summaries[0], histories[0].Summaries[0]
-		if summary.Workload != first.Workload || summary.Seed != first.Seed {
-			return nil, fmt.Errorf("%s: %w: workload %q with seed %d, expected %q with seed %d",
-				paths[index], ErrMalformed, summary.Workload, summary.Seed, first.Workload, first.Seed)
-		}
-		if seenWorkers[summary.Worker] || int(summary.WorkerCount) != len(paths) {
-			return nil, fmt.Errorf("%s: %w: expected one file from each of %d workers", paths[index], ErrMalformed, summary.WorkerCount)
-		}
-		seenWorkers[summary.Worker] = true
-		merged.appendEntries(h)
-	}
-	return merged, nil
+	return err
 }
 
-// appendEntries is proto.Merge without the copying of entries.
-func (h *History) appendEntries(other *History) {
-	for field, value := range other.ProtoReflect().Range {
-		source, destination := value.List(), h.ProtoReflect().Mutable(field).List()
-		for index := range source.Len() {
-			destination.Append(source.Get(index))
-		}
+// appendTo decodes the chunk and appends its entries to h.
+func (c chunkLocation) appendTo(h *History) error {
+	data := make([]byte, c.length)
+	_, err := c.file.ReadAt(data, c.offset)
+	if err == nil {
+		data, err = decompressor.DecodeAll(data, nil)
 	}
+	if err == nil {
+		err = h.UnmarshalVT(data)
+	}
+	if err != nil {
+		return markMalformed(c.file, err)
+	}
+	return nil
 }
 
-func readFile(path string, filterChunk func(*History)) (*History, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	header := make([]byte, len(fileHeader))
-	if _, err := io.ReadFull(file, header); err != nil || string(header) != fileHeader {
-		return nil, fmt.Errorf("%w: header is %q, expected %q", ErrMalformed, header, fileHeader)
-	}
-	decompressor, err := zstd.NewReader(file)
-	if err != nil {
-		return nil, err
-	}
-	defer decompressor.Close()
-	for merged, reader := (&History{}), bufio.NewReader(decompressor); ; {
-		if _, err := reader.Peek(1); errors.Is(err, io.EOF) {
-			return merged, nil
+// ReadPartition merges one partition of all files, without the common entries.
+func (f *Files) ReadPartition(partition int) (*History, error) {
+	h := &History{}
+	for _, chunk := range f.chunks[partition] {
+		if err := chunk.appendTo(h); err != nil {
+			return nil, err
 		}
-		chunk := &History{}
-		if err := readChunk(reader, chunk); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
-		}
-		if filterChunk != nil {
-			filterChunk(chunk)
-		}
-		merged.appendEntries(chunk)
 	}
+	return h, nil
 }
 
-func readChunk(reader *bufio.Reader, chunk *History) error {
-	size, err := binary.ReadUvarint(reader)
-	if err != nil {
-		return err
+// ReadCommon merges the common entries. The files must be from different workers of one run.
+func (f *Files) ReadCommon() (*History, error) {
+	h, summaries := &History{}, map[*os.File]*Summary{}
+	for _, chunk := range f.chunks[commonPartition] {
+		summaryCount := len(h.Summaries)
+		if err := chunk.appendTo(h); err != nil {
+			return nil, err
+		} else if len(h.Summaries) > summaryCount {
+			summaries[chunk.file] = h.Summaries[summaryCount]
+		}
 	}
-	if size > maxChunkBytes {
-		return fmt.Errorf("chunk of %d bytes exceeds %d", size, maxChunkBytes)
+	seenWorkers := map[uint32]bool{}
+	for _, file := range f.files {
+		switch summary, first := summaries[file], summaries[f.files[0]]; {
+		case summary == nil:
+			return nil, markMalformed(file, errors.New("no summary, so the worker did not finish"))
+		case summary.Workload != first.Workload || summary.Seed != first.Seed || summary.WorkerCount != first.WorkerCount:
+			return nil, markMalformed(file, fmt.Errorf("workload %q with seed %d and %d workers, expected %q with seed %d and %d workers",
+				summary.Workload, summary.Seed, summary.WorkerCount, first.Workload, first.Seed, first.WorkerCount))
+		case seenWorkers[summary.Worker]:
+			return nil, markMalformed(file, fmt.Errorf("a second file of worker %d", summary.Worker))
+		default:
+			seenWorkers[summary.Worker] = true
+		}
 	}
-	data := make([]byte, size)
-	if _, err := io.ReadFull(reader, data); err != nil {
-		return err
-	}
-	return chunk.UnmarshalVT(data)
+	return h, nil
 }

@@ -1575,7 +1575,9 @@ type Summary struct {
 	// Steps of the workload that could not be carried out.
 	Errors []string `protobuf:"bytes,12,rep,name=errors,proto3" json:"errors,omitempty"`
 	// The messages of the latency probe, if this worker ran it.
-	ProbeSeconds  []*Second `protobuf:"bytes,13,rep,name=probe_seconds,json=probeSeconds,proto3" json:"probe_seconds,omitempty"`
+	ProbeSeconds []*Second `protobuf:"bytes,13,rep,name=probe_seconds,json=probeSeconds,proto3" json:"probe_seconds,omitempty"`
+	// Transmissions in the measured phase, by request type and result.
+	Requests      map[string]uint64 `protobuf:"bytes,14,rep,name=requests,proto3" json:"requests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1697,6 +1699,13 @@ func (x *Summary) GetErrors() []string {
 func (x *Summary) GetProbeSeconds() []*Second {
 	if x != nil {
 		return x.ProbeSeconds
+	}
+	return nil
+}
+
+func (x *Summary) GetRequests() map[string]uint64 {
+	if x != nil {
+		return x.Requests
 	}
 	return nil
 }
@@ -1839,7 +1848,7 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x10acknowledgements\x18\x01 \x01(\v2\x15.korvel.sim.HistogramR\x10acknowledgements\x125\n" +
 	"\n" +
 	"deliveries\x18\x02 \x01(\v2\x15.korvel.sim.HistogramR\n" +
-	"deliveries\"\xae\x05\n" +
+	"deliveries\"\xaa\x06\n" +
 	"\aSummary\x12\x1a\n" +
 	"\bworkload\x18\x01 \x01(\tR\bworkload\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x03R\x04seed\x12\x16\n" +
@@ -1854,11 +1863,15 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	" \x01(\v2\x15.korvel.sim.HistogramR\vscheduleLag\x120\n" +
 	"\x14machine_cpu_fraction\x18\v \x01(\x01R\x12machineCpuFraction\x12\x16\n" +
 	"\x06errors\x18\f \x03(\tR\x06errors\x127\n" +
-	"\rprobe_seconds\x18\r \x03(\v2\x12.korvel.sim.SecondR\fprobeSeconds\x1a;\n" +
+	"\rprobe_seconds\x18\r \x03(\v2\x12.korvel.sim.SecondR\fprobeSeconds\x12=\n" +
+	"\brequests\x18\x0e \x03(\v2!.korvel.sim.Summary.RequestsEntryR\brequests\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a;\n" +
 	"\rFailuresEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a;\n" +
+	"\rRequestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B,Z*korvel.example/korvel/internal/sim/historyb\x06proto3"
 
@@ -1875,7 +1888,7 @@ func file_internal_sim_history_history_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_sim_history_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_sim_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_sim_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_sim_history_history_proto_goTypes = []any{
 	(Attempt_Operation)(0), // 0: korvel.sim.Attempt.Operation
 	(*History)(nil),        // 1: korvel.sim.History
@@ -1900,8 +1913,9 @@ var file_internal_sim_history_history_proto_goTypes = []any{
 	nil,                    // 20: korvel.sim.Histogram.CountsEntry
 	nil,                    // 21: korvel.sim.Summary.CountersEntry
 	nil,                    // 22: korvel.sim.Summary.FailuresEntry
-	(v1.Error_Code)(0),     // 23: korvel.v1.Error.Code
-	(v1.Record_Kind)(0),    // 24: korvel.v1.Record.Kind
+	nil,                    // 23: korvel.sim.Summary.RequestsEntry
+	(v1.Error_Code)(0),     // 24: korvel.v1.Error.Code
+	(v1.Record_Kind)(0),    // 25: korvel.v1.Record.Kind
 }
 var file_internal_sim_history_history_proto_depIdxs = []int32{
 	3,  // 0: korvel.sim.History.devices:type_name -> korvel.sim.Device
@@ -1915,13 +1929,13 @@ var file_internal_sim_history_history_proto_depIdxs = []int32{
 	16, // 8: korvel.sim.History.faults:type_name -> korvel.sim.Fault
 	19, // 9: korvel.sim.History.summaries:type_name -> korvel.sim.Summary
 	0,  // 10: korvel.sim.Attempt.operation:type_name -> korvel.sim.Attempt.Operation
-	23, // 11: korvel.sim.Attempt.code:type_name -> korvel.v1.Error.Code
-	24, // 12: korvel.sim.Observation.kind:type_name -> korvel.v1.Record.Kind
+	24, // 11: korvel.sim.Attempt.code:type_name -> korvel.v1.Error.Code
+	25, // 12: korvel.sim.Observation.kind:type_name -> korvel.v1.Record.Kind
 	6,  // 13: korvel.sim.Stream.runs:type_name -> korvel.sim.Span
 	6,  // 14: korvel.sim.Stream.gaps:type_name -> korvel.sim.Span
 	9,  // 15: korvel.sim.GroupLog.records:type_name -> korvel.sim.Record
 	10, // 16: korvel.sim.GroupLog.leaves:type_name -> korvel.sim.LeafChange
-	24, // 17: korvel.sim.Record.kind:type_name -> korvel.v1.Record.Kind
+	25, // 17: korvel.sim.Record.kind:type_name -> korvel.v1.Record.Kind
 	2,  // 18: korvel.sim.Revocation.sibling_uptimes:type_name -> korvel.sim.Interval
 	14, // 19: korvel.sim.Revocation.progress:type_name -> korvel.sim.Progress
 	15, // 20: korvel.sim.Revocation.exposures:type_name -> korvel.sim.Exposure
@@ -1935,11 +1949,12 @@ var file_internal_sim_history_history_proto_depIdxs = []int32{
 	18, // 28: korvel.sim.Summary.seconds:type_name -> korvel.sim.Second
 	17, // 29: korvel.sim.Summary.schedule_lag:type_name -> korvel.sim.Histogram
 	18, // 30: korvel.sim.Summary.probe_seconds:type_name -> korvel.sim.Second
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	23, // 31: korvel.sim.Summary.requests:type_name -> korvel.sim.Summary.RequestsEntry
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_sim_history_history_proto_init() }
@@ -1953,7 +1968,7 @@ func file_internal_sim_history_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sim_history_history_proto_rawDesc), len(file_internal_sim_history_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

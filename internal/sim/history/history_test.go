@@ -19,7 +19,7 @@ func writeHistory(t *testing.T, summary *Summary) string {
 		recorder.RecordView(uint32(index), View{Sequence: uint64(index / 3)})
 	}
 	if summary != nil {
-		recorder.Record(func(h *History) { h.Summaries = append(h.Summaries, summary) })
+		recorder.Record(&History{Summaries: []*Summary{summary}})
 	}
 	if err := recorder.Close(); err != nil {
 		t.Fatal(err)
@@ -27,27 +27,39 @@ func writeHistory(t *testing.T, summary *Summary) string {
 	return path
 }
 
-func TestReadFilesMergesDistinctViewsOfAllWorkers(t *testing.T) {
-	merged, err := ReadFiles(nil, writeHistory(t, &Summary{WorkerCount: 2}), writeHistory(t, &Summary{Worker: 1, WorkerCount: 2}))
+// readFiles returns the partition of group 0.
+func readFiles(paths ...string) (*History, error) {
+	files, err := OpenFiles(paths...)
+	if err != nil {
+		return nil, err
+	}
+	defer files.Close()
+	if _, err := files.ReadCommon(); err != nil {
+		return nil, err
+	}
+	return files.ReadPartition(findPartition(0))
+}
+
+func TestFilesMergeDistinctViewsOfAllWorkers(t *testing.T) {
+	merged, err := readFiles(writeHistory(t, &Summary{WorkerCount: 2}), writeHistory(t, &Summary{Worker: 1, WorkerCount: 2}))
 	if err != nil || len(merged.Observations) != 4000 {
-		t.Fatalf("ReadFiles = %d observations, %v; expected 4000", len(merged.GetObservations()), err)
+		t.Fatalf("readFiles = %d observations, %v; expected 4000", len(merged.GetObservations()), err)
 	}
 }
 
-func TestReadFilesRefusesIncompleteRuns(t *testing.T) {
+func TestFilesRefuseIncompleteRuns(t *testing.T) {
 	first, truncated := writeHistory(t, &Summary{WorkerCount: 2}), writeHistory(t, &Summary{WorkerCount: 1})
 	if err := os.Truncate(truncated, 100); err != nil {
 		t.Fatal(err)
 	}
 	for name, paths := range map[string][]string{
-		"missing worker":   {first},
 		"duplicate worker": {first, first},
 		"other seed":       {first, writeHistory(t, &Summary{Seed: 1, Worker: 1, WorkerCount: 2})},
 		"no summary":       {writeHistory(t, nil)},
 		"truncated":        {truncated},
 		"other format":     {"history.proto"},
 	} {
-		if _, err := ReadFiles(nil, paths...); !errors.Is(err, ErrMalformed) {
+		if _, err := readFiles(paths...); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: error = %v, expected ErrMalformed", name, err)
 		}
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"os"
 	"sync"
 	"time"
 
@@ -11,9 +12,8 @@ import (
 )
 
 const (
-	chunkQueueLength      = 1024
-	entriesPerChunk       = 1024
-	observationShardCount = 256
+	chunkQueueLength = 1024
+	entriesPerChunk  = 512
 )
 
 var clockOrigin = time.Now()
@@ -39,95 +39,147 @@ type View struct {
 
 // Recorder writes one worker's history file. It is safe for concurrent use.
 type Recorder struct {
-	mutex sync.Mutex
 	// chunks leads to the goroutine that writes the file, so a slow disk does not delay devices.
-	chunks     chan *History
+	chunks     chan queuedChunk
 	written    chan error
+	partitions [PartitionCount + 1]partitionBuffer
+}
+
+type queuedChunk struct {
+	partition int
+	entries   *History
+}
+
+type partitionBuffer struct {
+	mutex sync.Mutex
+	// chunk is nil after Close.
 	chunk      *History
 	entryCount int
 
-	views [observationShardCount]struct {
-		sync.RWMutex
-		seen map[View]bool
-	}
+	viewMutex sync.RWMutex
+	seenViews map[View]bool
 }
 
 // NewRecorder creates the history file at path.
 func NewRecorder(path string) (*Recorder, error) {
-	writer, err := createFile(path)
+	file, err := os.Create(path)
 	if err != nil {
 		return nil, err
 	}
-	r := &Recorder{chunks: make(chan *History, chunkQueueLength), written: make(chan error), chunk: &History{}}
+	r := &Recorder{chunks: make(chan queuedChunk, chunkQueueLength), written: make(chan error)}
+	for index := range r.partitions {
+		r.partitions[index].chunk, r.partitions[index].seenViews = &History{}, map[View]bool{}
+	}
 	go func() {
-		var err error
+		_, err := file.WriteString(fileHeader)
 		for chunk := range r.chunks {
 			if err == nil {
-				err = writer.writeChunk(chunk)
+				err = writeChunk(file, chunk.partition, chunk.entries)
 			}
 		}
-		r.written <- errors.Join(err, writer.close())
+		r.written <- errors.Join(err, file.Close())
 	}()
-	for index := range r.views {
-		r.views[index].seen = map[View]bool{}
-	}
 	return r, nil
 }
 
-// Record calls appendEntries with the open chunk. The appended entries must not change afterwards.
-// After Close it does nothing.
-func (r *Recorder) Record(appendEntries func(*History)) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.chunk == nil {
+// findPartition is a multiplicative hash, because group IDs have a stride.
+func findPartition(key uint64) int { return int(key * 0x9e3779b97f4a7c15 >> 40 % PartitionCount) }
+
+func (r *Recorder) appendEntry(partition int, appendTo func(*History)) {
+	p := &r.partitions[partition]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.chunk == nil {
 		return
 	}
-	appendEntries(r.chunk)
-	if r.entryCount++; r.entryCount%entriesPerChunk == 0 {
-		r.chunks <- r.chunk
-		r.chunk = &History{}
+	if p.entryCount++; p.entryCount%entriesPerChunk == 0 {
+		r.chunks <- queuedChunk{partition, p.chunk}
+		p.chunk = &History{}
+	}
+	appendTo(p.chunk)
+}
+
+// Record adds each of entries to its partition. They must not change afterwards. After Close it does
+// nothing.
+func (r *Recorder) Record(entries *History) {
+	for _, e := range entries.Attempts {
+		partition := commonPartition
+		if e.IsWrite() {
+			partition = findPartition(e.Group)
+		}
+		r.appendEntry(partition, func(h *History) { h.Attempts = append(h.Attempts, e) })
+	}
+	for _, e := range entries.Observations {
+		r.appendEntry(findPartition(e.Group), func(h *History) { h.Observations = append(h.Observations, e) })
+	}
+	for _, e := range entries.Streams {
+		r.appendEntry(findPartition(e.Group), func(h *History) { h.Streams = append(h.Streams, e) })
+	}
+	for _, e := range entries.Logs {
+		r.appendEntry(findPartition(e.Group), func(h *History) { h.Logs = append(h.Logs, e) })
+	}
+	for _, e := range entries.Pushes {
+		r.appendEntry(findPartition(e.Group), func(h *History) { h.Pushes = append(h.Pushes, e) })
+	}
+	for _, e := range entries.Generations {
+		r.appendEntry(findPartition(uint64(e.Device)), func(h *History) { h.Generations = append(h.Generations, e) })
+	}
+	if len(entries.Devices)+len(entries.Revocations)+len(entries.Faults)+len(entries.Summaries) > 0 {
+		r.appendEntry(commonPartition, func(h *History) {
+			h.Devices, h.Revocations = append(h.Devices, entries.Devices...), append(h.Revocations, entries.Revocations...)
+			h.Faults, h.Summaries = append(h.Faults, entries.Faults...), append(h.Summaries, entries.Summaries...)
+		})
 	}
 }
 
 // AppendFile records every entry of the history file at path.
 func (r *Recorder) AppendFile(path string) error {
-	_, err := readFile(path, func(chunk *History) {
-		entries := &History{}
-		entries.appendEntries(chunk)
-		r.chunks <- entries
-		chunk.Reset()
-	})
-	return err
+	files, err := OpenFiles(path)
+	if err != nil {
+		return err
+	}
+	defer files.Close()
+	for partition := range r.partitions {
+		entries, err := files.ReadPartition(partition)
+		if err != nil {
+			return err
+		}
+		r.Record(entries)
+	}
+	return nil
 }
 
 // RecordView records that device had view, unless another device had the same one. This keeps the
 // history proportional to the number of records, not of deliveries.
 func (r *Recorder) RecordView(device uint32, view View) {
-	shard := &r.views[(view.Group+view.Sequence)%observationShardCount]
-	shard.RLock()
-	isKnown := shard.seen[view]
-	shard.RUnlock()
+	p := &r.partitions[findPartition(view.Group)]
+	p.viewMutex.RLock()
+	isKnown := p.seenViews[view]
+	p.viewMutex.RUnlock()
 	if isKnown {
 		return
 	}
-	shard.Lock()
-	shard.seen[view] = true
-	shard.Unlock()
-	r.Record(func(h *History) {
-		h.Observations = append(h.Observations, &Observation{
-			Device: device, Group: view.Group, Sequence: view.Sequence, Kind: view.Kind,
-			Digest: view.Digest, Epoch: view.Epoch, Authenticator: view.Authenticator, IsShort: view.IsShort,
-		})
-	})
+	p.viewMutex.Lock()
+	p.seenViews[view] = true
+	p.viewMutex.Unlock()
+	r.Record(&History{Observations: []*Observation{{
+		Device: device, Group: view.Group, Sequence: view.Sequence, Kind: view.Kind,
+		Digest: view.Digest, Epoch: view.Epoch, Authenticator: view.Authenticator, IsShort: view.IsShort,
+	}}})
 }
 
 // Close completes the file and returns the first write error. Call it once.
 func (r *Recorder) Close() error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.chunks <- r.chunk
+	for index := range r.partitions {
+		p := &r.partitions[index]
+		p.mutex.Lock()
+		if p.entryCount > 0 {
+			r.chunks <- queuedChunk{index, p.chunk}
+		}
+		p.chunk = nil
+		p.mutex.Unlock()
+	}
 	close(r.chunks)
-	r.chunk = nil
 	return <-r.written
 }
 
@@ -144,3 +196,6 @@ func (s *Stream) AddDelivery(sequence uint64, startRun bool) {
 
 // IsAccepted reports whether the service answered the attempt with success.
 func (a *Attempt) IsAccepted() bool { return a.Code == korvelv1.Error_UNSPECIFIED }
+
+// IsWrite reports whether the attempt is to append to a group's log.
+func (a *Attempt) IsWrite() bool { return a.Operation == Attempt_SEND || a.Operation == Attempt_COMMIT }

@@ -24,7 +24,7 @@ func (p *Plan) ListFaults() []workload.Fault {
 	if len(p.Revocations) > 0 && isReplicated {
 		targets = append(targets, workload.TargetAccountLeader, workload.TargetAccountFollower)
 	}
-	if p.HotGroupCount > 0 {
+	if slices.ContainsFunc(p.Workload.HotGroups, func(hot workload.HotGroups) bool { return hot.Count > 0 }) {
 		targets = append(targets, workload.TargetHotGroupLeader, workload.TargetHotGroupQuorum)
 	}
 	random := p.NewRandom("faults", 0)

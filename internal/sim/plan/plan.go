@@ -1,5 +1,6 @@
 // Package plan expands a workload into users, groups and scheduled operations. The result depends
-// only on the workload and its seed, so every worker computes the same plan and takes its share.
+// only on the workload and its seed, and each organization has random generators of its own, so a
+// worker expands only the organizations of its users.
 package plan
 
 import (
@@ -13,27 +14,44 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// Plan is the population of a workload. Users, devices and groups are identified by index.
+// Plan is the population of a workload. Users and devices are identified by index.
 // Revoked users come first: Revocations[i] belongs to Users[i].
 type Plan struct {
-	Workload    *workload.Workload
-	Users       []User
-	Revocations []Revocation
-	// Groups starts with HotGroupCount hot groups.
-	Groups        []Group
-	HotGroupCount int
-	DeviceCount   int
+	Workload                       *workload.Workload
+	Users                          []User
+	Revocations                    []Revocation
+	Organizations                  []*Organization
+	DeviceCount, OnlineDeviceCount int
+	// firstRandom draws the users and then the groups of the first organization.
+	firstRandom *rand.Rand
+}
+
+// Organization is a range of users and their groups. The first has the revoked users.
+type Organization struct {
+	// Groups is nil until BuildGroups. It starts with the hot groups, if there are any.
+	Groups []Group
+
+	index int
+	// The users who are not revoked are [firstUser, endUser).
+	firstUser, endUser                              int
+	onlineDeviceCount, hotGroupCount, minGroupCount int
+	// The group of local Zipf rank r, from 0, has the global rank (r + rankOffset) * rankStride.
+	rankOffset, rankStride float64
+	trafficFraction        float64
 }
 
 // User owns the devices from FirstDevice, of which the first OnlineCount carry background traffic.
 // A revoked user has none of those, and its first device is the stolen one.
 type User struct {
 	FirstDevice, DeviceCount, OnlineCount int
-	GroupCount                            int
+	// GroupCount is set by BuildGroups.
+	GroupCount int
 }
 
 // Group is an outer group as it is at the start of the measured phase.
 type Group struct {
+	// ID is unique in the plan. That of the first hot group is 0.
+	ID int
 	// Members[0] is the owner, who creates the group, is never removed or revoked, and is online
 	// if any member is.
 	Members []int32
@@ -46,11 +64,12 @@ type Revocation struct {
 	*workload.Revocation
 	Block, User int
 	ReportAt    time.Duration
-	Groups      []int
+	// Groups holds group IDs, and is set by BuildGroups.
+	Groups []int
 }
 
-// Build returns the plan of the validated workload w.
-func Build(w *workload.Workload) *Plan {
+// New returns the plan of the validated workload w, without groups.
+func New(w *workload.Workload) *Plan {
 	p := &Plan{Workload: w}
 	for block := range w.Revocations {
 		table := &w.Revocations[block]
@@ -59,29 +78,55 @@ func Build(w *workload.Workload) *Plan {
 			p.Revocations = append(p.Revocations, Revocation{Revocation: table, Block: block, User: len(p.Revocations), ReportAt: reportAt})
 		}
 	}
-	random := p.NewRandom("population", 0)
-	p.addUsers(random)
-	p.addHotGroups(random)
-	for firstUser := 0; firstUser < len(p.Users); firstUser += w.Population.OrganizationSize {
-		p.addOrganizationGroups(random, firstUser)
-		if firstUser == 0 {
-			p.addRevokedMembers(random)
-		}
+	for first, size := 0, w.Population.OrganizationSize; first < w.Population.UserCount; first += size {
+		p.Organizations = append(p.Organizations, &Organization{
+			index: len(p.Organizations), firstUser: max(first, len(p.Revocations)), endUser: min(first+size, w.Population.UserCount),
+		})
 	}
-	for index := range p.Groups {
-		p.assignRoles(random, &p.Groups[index])
+	for _, revocation := range w.Revocations {
+		p.Organizations[0].minGroupCount = max(p.Organizations[0].minGroupCount, revocation.GroupCount)
 	}
+	p.firstRandom = p.NewRandom("population", 0)
+	p.addUsers(p.firstRandom)
+	p.assignTraffic()
 	return p
+}
+
+// BuildGroups draws the groups of o, unless it has them.
+func (p *Plan) BuildGroups(o *Organization) {
+	if o.Groups != nil {
+		return
+	}
+	o.Groups = []Group{}
+	random := p.firstRandom
+	if o.index == 0 {
+		p.addHotGroups(random, o)
+		p.addOrdinaryGroups(random, o)
+		p.addRevokedMembers(random, o)
+	} else {
+		random = p.NewRandom("population", o.index)
+		p.addOrdinaryGroups(random, o)
+	}
+	for index := range o.Groups {
+		p.assignRoles(random, &o.Groups[index])
+	}
+}
+
+// FindGroup returns nil if no group that has been built has id.
+func (p *Plan) FindGroup(id uint64) *Group {
+	count := uint64(len(p.Organizations))
+	if groups := p.Organizations[id%count].Groups; id/count < uint64(len(groups)) {
+		return &groups[id/count]
+	}
+	return nil
 }
 
 // IsRevoked reports whether user loses a device.
 func (p *Plan) IsRevoked(user int) bool { return user < len(p.Revocations) }
 
-// GetOrdinaryUsers returns the range [first, end) of the unrevoked users in user's organization.
-func (p *Plan) GetOrdinaryUsers(user int) (first, end int) {
-	size := p.Workload.Population.OrganizationSize
-	first = user / size * size
-	return max(first, len(p.Revocations)), min(first+size, len(p.Users))
+// GetOrganization returns the organization of user.
+func (p *Plan) GetOrganization(user int) *Organization {
+	return p.Organizations[user/p.Workload.Population.OrganizationSize]
 }
 
 func (p *Plan) isOnline(user int32) bool { return p.Users[user].OnlineCount > 0 }
@@ -103,67 +148,90 @@ func (p *Plan) addUsers(random *rand.Rand) {
 		}
 		p.Users = append(p.Users, user)
 		p.DeviceCount += user.DeviceCount
+		p.OnlineDeviceCount += user.OnlineCount
+		p.GetOrganization(index).onlineDeviceCount += user.OnlineCount
 	}
 }
 
-func (p *Plan) addGroup(random *rand.Rand, firstUser, size int) int {
-	first, end := p.GetOrdinaryUsers(firstUser)
-	members := drawDistinct(random, first, end, min(size, end-first))
-	p.Groups = append(p.Groups, Group{Members: members})
-	return len(members)
+// addGroup returns the members of the new group.
+func (p *Plan) addGroup(random *rand.Rand, o *Organization, size int) []int32 {
+	members := drawDistinct(random, o.firstUser, o.endUser, min(size, o.endUser-o.firstUser))
+	o.Groups = append(o.Groups, Group{ID: len(o.Groups)*len(p.Organizations) + o.index, Members: members})
+	return members
 }
 
-// addHotGroups leaves room for the revoked users. A group that they alone would fill grows.
-func (p *Plan) addHotGroups(random *rand.Rand) {
+// countOrdinaryMembers leaves room for the revoked users. A group that they alone would fill grows.
+func (p *Plan) countOrdinaryMembers(hot workload.HotGroups) int {
+	return max(hot.Size-len(p.Revocations), 1)
+}
+
+func (p *Plan) addHotGroups(random *rand.Rand, o *Organization) {
 	for _, hot := range p.Workload.HotGroups {
 		for range hot.Count {
-			p.addGroup(random, 0, max(hot.Size-len(p.Revocations), 1))
-			members := p.Groups[len(p.Groups)-1].Members
-			first, end := p.GetOrdinaryUsers(0)
-			for user := first; user < end && !slices.ContainsFunc(members, p.isOnline); user++ {
+			members := p.addGroup(random, o, p.countOrdinaryMembers(hot))
+			for user := o.firstUser; user < o.endUser && !slices.ContainsFunc(members, p.isOnline); user++ {
 				if p.isOnline(int32(user)) {
 					members[0] = int32(user)
 				}
 			}
 		}
 	}
-	p.HotGroupCount = len(p.Groups)
+	o.hotGroupCount = len(o.Groups)
 }
 
-func (p *Plan) addOrganizationGroups(random *rand.Rand, firstUser int) {
-	population := p.Workload.Population
-	bands := newWeightedChoice(len(population.GroupSizes), func(i int) float64 { return population.GroupSizes[i].Weight })
-	minGroupCount := 0
-	for _, revocation := range p.Workload.Revocations {
-		minGroupCount = max(minGroupCount, revocation.GroupCount)
-	}
-	first, end := p.GetOrdinaryUsers(firstUser)
-	for remaining := int(float64(end-first) * population.GroupsPerUser); remaining > 0 || len(p.Groups) < minGroupCount; {
-		remaining -= p.addGroup(random, firstUser, drawLogUniform(random, population.GroupSizes[bands.drawIndex(random)].Range))
+func (p *Plan) newSizeGenerator(random *rand.Rand) func() int {
+	sizes := p.Workload.Population.GroupSizes
+	bands := newWeightedChoice(len(sizes), func(i int) float64 { return sizes[i].Weight })
+	return func() int { return drawLogUniform(random, sizes[bands.drawIndex(random)].Range) }
+}
+
+func (p *Plan) addOrdinaryGroups(random *rand.Rand, o *Organization) {
+	drawSize := p.newSizeGenerator(random)
+	for remaining := int(float64(o.endUser-o.firstUser) * p.Workload.Population.GroupsPerUser); remaining > 0 || len(o.Groups) < o.minGroupCount; {
+		remaining -= len(p.addGroup(random, o, drawSize()))
 	}
 }
 
-// addRevokedMembers draws groups without replacement in proportion to size, by sorting on
-// exponential keys. Hot groups have key 0 and full groups have an infinite key.
-func (p *Plan) addRevokedMembers(random *rand.Rand) {
-	sizes, keys, order := make([]float64, len(p.Groups)), make([]float64, len(p.Groups)), make([]int, len(p.Groups))
-	for index, group := range p.Groups {
-		sizes[index], order[index] = float64(len(group.Members)), index
+// addRevokedMembers draws groups without replacement in proportion to size, by taking the smallest
+// of exponential keys. Hot groups have key 0 and full groups have an infinite key.
+func (p *Plan) addRevokedMembers(random *rand.Rand, o *Organization) {
+	sizes, keys := make([]float64, len(o.Groups)), make([]float64, len(o.Groups))
+	for index, group := range o.Groups {
+		sizes[index] = float64(len(group.Members))
 	}
 	for user := range p.Revocations {
-		for index := p.HotGroupCount; index < len(keys); index++ {
+		for index := o.hotGroupCount; index < len(keys); index++ {
 			keys[index] = random.ExpFloat64() / sizes[index]
-			if len(p.Groups[index].Members) >= korvelv1.MaxGroupMembers {
+			if len(o.Groups[index].Members) >= korvelv1.MaxGroupMembers {
 				keys[index] = math.Inf(1)
 			}
 		}
-		slices.SortFunc(order, func(a, b int) int { return cmp.Or(cmp.Compare(keys[a], keys[b]), a-b) })
 		revocation := &p.Revocations[user]
-		revocation.Groups = slices.Clone(order[:revocation.GroupCount])
-		for _, index := range revocation.Groups {
-			p.Groups[index].Members = append(p.Groups[index].Members, int32(user))
+		for _, index := range selectSmallest(keys, revocation.GroupCount) {
+			group := &o.Groups[index]
+			group.Members, revocation.Groups = append(group.Members, int32(user)), append(revocation.Groups, group.ID)
 		}
 	}
+}
+
+// selectSmallest returns the indexes of the count smallest keys, in ascending order of key and index.
+func selectSmallest(keys []float64, count int) (indexes []int) {
+	trimIndexes := func() {
+		slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(cmp.Compare(keys[a], keys[b]), a-b) })
+		indexes = indexes[:count]
+	}
+	limit := math.Inf(1)
+	for index, key := range keys {
+		if key > limit {
+			continue
+		}
+		if indexes = append(indexes, index); len(indexes) == 2*count {
+			trimIndexes()
+			limit = keys[indexes[count-1]]
+		}
+	}
+	trimIndexes()
+	return indexes
 }
 
 // assignRoles shuffles the leaf order and picks the owner and the fillers. Online members are

@@ -17,7 +17,9 @@ func buildPlan(t *testing.T, name string, seed int64) *Plan {
 		t.Fatal(err)
 	}
 	w.Seed = seed
-	return Build(w)
+	p := New(w)
+	p.BuildGroups(p.Organizations[0])
+	return p
 }
 
 func assertNear(t *testing.T, name string, actual int, expected float64) {
@@ -30,7 +32,7 @@ func assertNear(t *testing.T, name string, actual int, expected float64) {
 func TestSeedDeterminesThePlan(t *testing.T) {
 	expandPlan := func(seed int64) []any {
 		p := buildPlan(t, "random", seed)
-		return []any{p.Groups, slices.Collect(p.GenerateTraffic()), p.ListFaults()}
+		return []any{p.Organizations[0].Groups, slices.Collect(p.GenerateTraffic(p.Organizations[0])), p.ListFaults()}
 	}
 	first, repeated, other := expandPlan(1), expandPlan(1), expandPlan(2)
 	for index := range first {
@@ -50,13 +52,13 @@ func TestPopulationMatchesTheWorkload(t *testing.T) {
 			t.Errorf("user %d is in %d groups, expected %d that start with the hot groups", index, user.GroupCount, r.GroupCount)
 		}
 	}
-	for index, group := range p.Groups {
+	for index, group := range p.Organizations[0].Groups {
 		memberships, fillerCount = memberships+len(group.Members), fillerCount+len(group.FillerIndexes)
 		if distinct := slices.Compact(slices.Sorted(slices.Values(group.Members))); len(distinct) != len(group.Members) || p.IsRevoked(int(group.Members[0])) {
 			t.Errorf("group %d has a duplicate member or a revoked owner", index)
 		}
 	}
-	assertNear(t, "size of the hot group", len(p.Groups[0].Members), 300)
+	assertNear(t, "size of the hot group", len(p.Organizations[0].Groups[0].Members), 300)
 	assertNear(t, "memberships of ordinary users", ordinaryMemberships, (2000-41)*100)
 	assertNear(t, "online devices", onlineCount, (2000-41)*3.55*0.3)
 	assertNear(t, "fillers", fillerCount, float64(memberships)*0.2)
@@ -74,12 +76,12 @@ func TestTrafficMatchesRatesAndMembership(t *testing.T) {
 	p := buildPlan(t, "faults", 1)
 	p.Workload.Duration.Duration = time.Minute
 	isMember, counts := map[membershipKey]bool{}, map[OperationKind]int{}
-	for index, group := range p.Groups {
+	for index, group := range p.Organizations[0].Groups {
 		for _, user := range group.Members {
 			isMember[membershipKey{index, user}] = true
 		}
 	}
-	for o := range p.GenerateTraffic() {
+	for o := range p.GenerateTraffic(p.Organizations[0]) {
 		if counts[o.Kind]++; o.Kind != OperationReconnect && !isMember[membershipKey{o.Group, int32(o.User)}] {
 			t.Fatalf("%+v: the sender is not a member", o)
 		}
@@ -92,5 +94,46 @@ func TestTrafficMatchesRatesAndMembership(t *testing.T) {
 	}
 	for kind, rate := range map[OperationKind]float64{OperationSend: 4020, OperationUpdate: 320, OperationAdd: 80, OperationRemove: 40, OperationReconnect: 20} {
 		assertNear(t, kind.String(), counts[kind], rate*60)
+	}
+}
+
+func TestOrganizationsAreIndependentAndShareTheTraffic(t *testing.T) {
+	w := buildPlan(t, "faults", 1).Workload
+	w.Population.UserCount, w.Duration.Duration = 4500, 20*time.Second
+	whole, part := New(w), New(w)
+	sendCount := 0
+	for _, o := range whole.Organizations {
+		whole.BuildGroups(o)
+		for operation := range whole.GenerateTraffic(o) {
+			if whole.GetOrganization(operation.User) != o {
+				t.Fatalf("%+v: the user is outside organization %d", operation, o.index)
+			} else if operation.Kind == OperationSend {
+				sendCount++
+			}
+		}
+	}
+	assertNear(t, "messages", sendCount, 4020*20)
+	expected, actual := whole.Organizations[2], part.Organizations[2]
+	part.BuildGroups(actual)
+	if !reflect.DeepEqual(actual, expected) || !slices.Equal(slices.Collect(part.GenerateTraffic(actual)), slices.Collect(whole.GenerateTraffic(expected))) {
+		t.Error("an organization depends on which others are built")
+	}
+}
+
+func TestAssignUsersKeepsOrganizationsApart(t *testing.T) {
+	p, workers := buildPlan(t, "peak", 1), Workers{Count: 80, SiblingCount: 10, ReservesProbeWorker: true}
+	organizations, workerCounts := map[int32]*Organization{}, map[int]int{}
+	for user, worker := range p.AssignUsers(workers) {
+		o := p.GetOrganization(user)
+		if organizations[worker] == nil {
+			organizations[worker] = o
+			workerCounts[o.index]++
+		}
+		if organizations[worker] != o || p.IsRevoked(user) && worker >= 10 || worker >= 79 {
+			t.Fatalf("user %d of organization %d is on worker %d", user, o.index, worker)
+		}
+	}
+	if len(organizations) != 79 || workerCounts[0] < 10+3*workerCounts[1] {
+		t.Errorf("workers by organization = %v, expected 79 in all and most in the first", workerCounts)
 	}
 }

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"iter"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -59,6 +58,7 @@ type trafficSource struct {
 // trafficGenerator tracks the membership that the operations drawn so far lead to.
 type trafficGenerator struct {
 	*Plan
+	organization   *Organization
 	random         *rand.Rand
 	now            time.Duration
 	rankedGroups   []int
@@ -68,11 +68,11 @@ type trafficGenerator struct {
 	cooldownEnds   map[membershipKey]time.Duration
 }
 
-// GenerateTraffic yields the operations of the measured phase, for all workers, in time order.
+// GenerateTraffic yields the operations of the measured phase in o, whose groups are built, in time order.
 // Only groups with an online member carry traffic.
-func (p *Plan) GenerateTraffic() iter.Seq[Operation] {
+func (p *Plan) GenerateTraffic(o *Organization) iter.Seq[Operation] {
 	return func(yield func(Operation) bool) {
-		g := p.newTrafficGenerator()
+		g := p.newTrafficGenerator(o)
 		sources := g.listSources()
 		if len(sources) == 0 {
 			return
@@ -88,36 +88,41 @@ func (p *Plan) GenerateTraffic() iter.Seq[Operation] {
 	}
 }
 
-func (p *Plan) newTrafficGenerator() *trafficGenerator {
+func (p *Plan) newTrafficGenerator(o *Organization) *trafficGenerator {
 	g := &trafficGenerator{
-		Plan: p, random: p.NewRandom("traffic", 0),
+		Plan: p, organization: o, random: p.NewRandom("traffic", o.index),
 		changedMembers: map[int][]int32{}, cooldownEnds: map[membershipKey]time.Duration{},
 	}
-	g.rankedGroups = slices.DeleteFunc(g.random.Perm(len(p.Groups)), func(group int) bool {
-		return group < p.HotGroupCount || !p.isOnline(p.Groups[group].Members[0])
-	})
-	exponent := p.Workload.Traffic.ZipfExponent
-	g.ranks = newWeightedChoice(len(g.rankedGroups), func(rank int) float64 { return math.Pow(float64(rank+1), -exponent) })
-	g.onlineUsers = newWeightedChoice(len(p.Users), func(user int) float64 { return float64(p.Users[user].OnlineCount) })
+	for _, index := range g.random.Perm(len(o.Groups)) {
+		if group := &o.Groups[index]; index >= o.hotGroupCount && p.isOnline(group.Members[0]) {
+			g.rankedGroups = append(g.rankedGroups, group.ID)
+		}
+	}
+	g.ranks = newWeightedChoice(len(g.rankedGroups), func(rank int) float64 { return p.computeZipfWeight(o, rank) })
+	g.onlineUsers = newWeightedChoice(o.endUser-o.firstUser, func(offset int) float64 { return float64(p.Users[o.firstUser+offset].OnlineCount) })
 	return g
 }
 
 func (g *trafficGenerator) listSources() []trafficSource {
-	if g.onlineUsers.getTotal() == 0 {
+	o, traffic, mix := g.organization, g.Workload.Traffic, g.Workload.Traffic.CommitMix
+	if o.onlineDeviceCount == 0 {
 		return nil
 	}
-	traffic, mix := g.Workload.Traffic, g.Workload.Traffic.CommitMix
-	sources := []trafficSource{{OperationReconnect, 0, traffic.ReconnectsPerSecond}, {OperationSend, -1, traffic.MessagesPerSecond}}
+	sources := []trafficSource{
+		{OperationReconnect, 0, traffic.ReconnectsPerSecond * (float64(o.onlineDeviceCount) / float64(g.OnlineDeviceCount))},
+		{OperationSend, -1, traffic.MessagesPerSecond * o.trafficFraction},
+	}
 	if traffic.CommitsPerSecond > 0 {
-		scale := traffic.CommitsPerSecond / (mix.Update + mix.Add + mix.Remove)
+		scale := traffic.CommitsPerSecond * o.trafficFraction / (mix.Update + mix.Add + mix.Remove)
 		sources = append(sources, trafficSource{OperationUpdate, -1, mix.Update * scale},
 			trafficSource{OperationAdd, -1, mix.Add * scale}, trafficSource{OperationRemove, -1, mix.Remove * scale})
 	}
-	group := 0
+	hotGroups := o.Groups[:o.hotGroupCount]
 	for _, hot := range g.Workload.HotGroups {
-		for range hot.Count {
+		for range min(hot.Count, len(hotGroups)) {
+			group := hotGroups[0].ID
 			sources = append(sources, trafficSource{OperationSend, group, hot.MessagesPerSecond}, trafficSource{OperationUpdate, group, hot.CommitsPerSecond})
-			group++
+			hotGroups = hotGroups[1:]
 		}
 	}
 	return slices.DeleteFunc(sources, func(s trafficSource) bool { return s.rate == 0 || s.group < 0 && len(g.ranks) == 0 })
@@ -136,7 +141,7 @@ func (g *trafficGenerator) drawOperation(source trafficSource) Operation {
 		}
 	}
 	if source.kind == OperationReconnect {
-		operation.User = g.onlineUsers.drawIndex(g.random)
+		operation.User = g.organization.firstUser + g.onlineUsers.drawIndex(g.random)
 	} else {
 		operation.User = int(g.drawSender(operation.Group))
 	}
@@ -152,7 +157,7 @@ func (g *trafficGenerator) getMembers(group int) []int32 {
 	if members, ok := g.changedMembers[group]; ok {
 		return members
 	}
-	return g.Groups[group].Members
+	return g.FindGroup(uint64(group)).Members
 }
 
 func (g *trafficGenerator) isInCooldown(group int, user int32) bool {
@@ -165,7 +170,7 @@ func (g *trafficGenerator) drawTarget(operation *Operation) bool {
 	var target int32
 	switch operation.Kind {
 	case OperationAdd:
-		first, end := g.GetOrdinaryUsers(int(members[0]))
+		first, end := g.organization.firstUser, g.organization.endUser
 		target = int32(first + g.random.IntN(end-first))
 		if len(members) >= korvelv1.MaxGroupMembers || slices.Contains(members, target) {
 			return false

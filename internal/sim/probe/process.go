@@ -9,6 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"time"
+
+	"korvel.example/korvel/internal/priority"
 )
 
 // The parent and the child exchange gob values over the child's standard input and output: the
@@ -67,7 +69,7 @@ func Start(ctx context.Context, config Config, logFile *os.File) (*Process, erro
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err = errors.Join(inputErr, outputErr); err == nil {
-		err = command.Start()
+		err = priority.StartCommand(command)
 	}
 	if err != nil {
 		return nil, err

@@ -44,10 +44,13 @@ func Build(h *history.History, result *check.Result) *Report {
 
 func (r *Report) addTotals(summaries []*history.Summary) {
 	counters := map[string]float64{}
-	r.Traffic.Failures = map[string]uint64{}
+	r.Traffic.Failures, r.Traffic.RequestCounts = map[string]uint64{}, map[string]uint64{}
 	for _, summary := range summaries {
 		for name, value := range summary.Counters {
 			counters[name] += value
+		}
+		for name, count := range summary.Requests {
+			r.Traffic.RequestCounts[name] += count
 		}
 		for cause, count := range summary.Failures {
 			r.Traffic.Failures[cause] += count

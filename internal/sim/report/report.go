@@ -98,6 +98,7 @@ type Traffic struct {
 	DeliveriesPerSecond float64           `json:"deliveries_per_second"`
 	FailedRequestCount  uint64            `json:"failed_requests"`
 	Failures            map[string]uint64 `json:"failures"`
+	RequestCounts       map[string]uint64 `json:"requests"`
 	SupersededCount     int               `json:"superseded_requests"`
 	LatencySummary
 }

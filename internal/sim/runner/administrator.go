@@ -33,7 +33,7 @@ type administrator struct {
 	token      string
 }
 
-type administratorCall func(context.Context, korvelv1.AdminClient) (*korvelv1.RevocationStatus, error)
+type administratorCall[T any] func(context.Context, korvelv1.AdminClient) (*T, error)
 
 func (a *administrator) close() {
 	if a.connection != nil {
@@ -42,7 +42,7 @@ func (a *administrator) close() {
 	}
 }
 
-func (a *administrator) callOnce(ctx context.Context, call administratorCall) (_ *korvelv1.RevocationStatus, err error) {
+func attemptAsAdministrator[T any](ctx context.Context, a *administrator, call administratorCall[T]) (_ *T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, administratorCallTimeout)
 	defer cancel()
 	if w := a.worker; a.connection == nil {
@@ -57,9 +57,9 @@ func (a *administrator) callOnce(ctx context.Context, call administratorCall) (_
 	return call(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+a.token), korvelv1.NewAdminClient(a.connection))
 }
 
-func (a *administrator) callWithRetry(ctx context.Context, call administratorCall) (*korvelv1.RevocationStatus, error) {
+func callAsAdministrator[T any](ctx context.Context, a *administrator, call administratorCall[T]) (*T, error) {
 	for {
-		result, err := a.callOnce(ctx, call)
+		result, err := attemptAsAdministrator(ctx, a, call)
 		switch status.Code(err) {
 		case codes.OK, codes.NotFound, codes.InvalidArgument, codes.PermissionDenied, codes.Unimplemented:
 			return result, err
@@ -72,7 +72,7 @@ func (a *administrator) callWithRetry(ctx context.Context, call administratorCal
 }
 
 func (r *revocation) fetchStatus(ctx context.Context, a *administrator, listPending bool) (*korvelv1.RevocationStatus, error) {
-	return a.callWithRetry(ctx, func(ctx context.Context, client korvelv1.AdminClient) (*korvelv1.RevocationStatus, error) {
+	return callAsAdministrator(ctx, a, func(ctx context.Context, client korvelv1.AdminClient) (*korvelv1.RevocationStatus, error) {
 		return client.GetRevocation(ctx, &korvelv1.GetDeviceRevocationRequest{User: r.stolen.User(), DeviceKey: r.stolen.id[:], ListPending: listPending})
 	})
 }
@@ -81,7 +81,7 @@ func (r *revocation) fetchStatus(ctx context.Context, a *administrator, listPend
 func (r *revocation) reportAsAdministrator(ctx context.Context) error {
 	a, start := &administrator{worker: r.worker, nodeIndex: r.User}, time.Now()
 	defer a.close()
-	result, err := a.callWithRetry(ctx, func(ctx context.Context, client korvelv1.AdminClient) (*korvelv1.RevocationStatus, error) {
+	result, err := callAsAdministrator(ctx, a, func(ctx context.Context, client korvelv1.AdminClient) (*korvelv1.RevocationStatus, error) {
 		return client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: r.stolen.User(), DeviceKey: r.stolen.id[:]})
 	})
 	for err == nil {

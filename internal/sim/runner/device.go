@@ -10,14 +10,13 @@ import (
 	"sync/atomic"
 
 	"korvel.example/korvel/device"
-	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/sibling"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// Group indexes outside the plan.
+// Group IDs outside the plan.
 const (
 	barrierGroup       = 1 << 40
 	firstStaleAddGroup = 1 << 41
@@ -40,15 +39,8 @@ func (w *worker) buildGroupID(group int) (id device.GroupID) {
 	return id
 }
 
-// isLocal reports whether this worker hosts user. Ordinary users are split into contiguous ranges,
-// which keeps organizations together. Revoked users, who cost processes, are spread evenly.
-func (w *worker) isLocal(user int) bool {
-	revokedCount := len(w.plan.Revocations)
-	if user < revokedCount {
-		return user%w.WorkerCount == w.WorkerIndex
-	}
-	return (user-revokedCount)*w.WorkerCount/(len(w.plan.Users)-revokedCount) == w.WorkerIndex
-}
+// isLocal reports whether this worker hosts user.
+func (w *worker) isLocal(user int) bool { return w.getFirstDevice(user) != nil }
 
 // getFirstDevice returns nil if another worker hosts user.
 func (w *worker) getFirstDevice(user int) *simulatedDevice {
@@ -57,7 +49,7 @@ func (w *worker) getFirstDevice(user int) *simulatedDevice {
 
 // getOwner returns nil if another worker hosts the group's owner.
 func (w *worker) getOwner(group int) *simulatedDevice {
-	return w.getFirstDevice(int(w.plan.Groups[group].Members[0]))
+	return w.getFirstDevice(int(w.plan.FindGroup(uint64(group)).Members[0]))
 }
 
 // listDevices returns the local devices that satisfy isSelected.
@@ -72,17 +64,6 @@ func (w *worker) listDevices(isSelected func(*simulatedDevice) bool) (devices []
 
 func (w *worker) listOnlineDevices() []*simulatedDevice {
 	return w.listDevices(func(d *simulatedDevice) bool { return d.isOnline })
-}
-
-func (w *worker) dialClient(addresses ...string) *transport.Client {
-	return transport.Dial(transport.Config{Addresses: addresses, TLS: w.tlsConfig, Observe: func(attempt transport.Attempt) {
-		if len(attempt.DeviceKey) != len(device.ID{}) {
-			return
-		}
-		if d, ok := w.devicesByID.Load(device.ID(attempt.DeviceKey)); ok {
-			observe.RecordAttempt(d.(*simulatedDevice), attempt)
-		}
-	}})
 }
 
 // simulatedDevice is one device of the plan, and the observe.Sink of its events.
@@ -115,7 +96,7 @@ type stream struct {
 func (d *simulatedDevice) buildConfig() device.Config {
 	w, user := d.worker, d.worker.formatUserName(d.user)
 	config := device.Config{
-		User: user, Name: fmt.Sprintf("device%d", d.index), Client: w.clients[d.index%len(w.clients)],
+		User: user, Name: fmt.Sprintf("device%d", d.index), Client: w.setupClients[d.index%len(w.setupClients)],
 		SignIn: sibling.BuildSignIn(w.profile, user), Shared: w.shared, Logger: w.logger.With("device", d.index),
 		KeyPackageCount: -1, SelfUpdateInterval: -1,
 	}
@@ -144,6 +125,7 @@ func (d *simulatedDevice) sendMessage(ctx context.Context, sender messageSender,
 
 // RecordAttempt implements observe.Sink. Reads are kept only for a stolen device.
 func (d *simulatedDevice) RecordAttempt(attempt *history.Attempt) {
+	d.worker.metrics.countRequest(attempt)
 	if attempt.Operation == history.Attempt_OTHER && !d.isStolen {
 		return
 	}
@@ -151,13 +133,13 @@ func (d *simulatedDevice) RecordAttempt(attempt *history.Attempt) {
 		d.commitCount.Add(1)
 	}
 	attempt.Device = uint32(d.index)
-	d.worker.recorder.Record(func(h *history.History) { h.Attempts = append(h.Attempts, attempt) })
+	d.worker.recorder.Record(&history.History{Attempts: []*history.Attempt{attempt}})
 }
 
 // RecordGenerations implements observe.Sink.
 func (d *simulatedDevice) RecordGenerations(generations *history.Generations) {
 	generations.Device = uint32(d.index)
-	d.worker.recorder.Record(func(h *history.History) { h.Generations = append(h.Generations, generations) })
+	d.worker.recorder.Record(&history.History{Generations: []*history.Generations{generations}})
 }
 
 // RecordView implements observe.Sink.
@@ -172,6 +154,8 @@ func (d *simulatedDevice) RecordView(view history.View) {
 func (d *simulatedDevice) RecordEvent(event observe.Event) {
 	if event.Kind == device.EventMessage && d.isOnline {
 		d.worker.metrics.addDelivery(d.index, event.ScheduledTime)
+	} else if builder := d.worker.builder.Load(); builder != nil && event.Kind == device.EventJoined {
+		builder.handleJoin(d, int(event.Group))
 	}
 	d.streamMutex.Lock()
 	defer d.streamMutex.Unlock()
@@ -212,11 +196,10 @@ func (d *simulatedDevice) recordFinalState(entry *history.Device, states []obser
 		s := d.getStream(state.Group)
 		s.Sequence, s.Epoch, s.Authenticator = state.Sequence, state.Epoch, state.Authenticator
 	}
-	d.worker.recorder.Record(func(h *history.History) {
-		h.Devices = append(h.Devices, entry)
-		for _, s := range d.streams {
-			h.Streams = append(h.Streams, s.Stream)
-		}
-	})
+	entries := &history.History{Devices: []*history.Device{entry}}
+	for _, s := range d.streams {
+		entries.Streams = append(entries.Streams, s.Stream)
+	}
+	d.worker.recorder.Record(entries)
 	d.streams = nil
 }

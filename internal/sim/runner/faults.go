@@ -39,6 +39,9 @@ func (w *worker) saveDisks() (err error) {
 // runFaults injects the faults that start before ctx ends, and returns when all are healed.
 func (w *worker) runFaults(ctx context.Context, start time.Time) {
 	if w.cluster == nil {
+		if w.WorkerIndex == 0 {
+			w.announceFaults(ctx, start)
+		}
 		return
 	}
 	i, faults := &injector{worker: w, start: start, isFaulty: map[*localcluster.Node]bool{}}, w.plan.ListFaults()
@@ -90,7 +93,7 @@ func (i *injector) runFault(ctx context.Context, index int, fault workload.Fault
 		i.isFaulty[node] = false
 		i.mutex.Unlock()
 	}
-	i.recorder.Record(func(h *history.History) { h.Faults = append(h.Faults, record) })
+	i.recorder.Record(&history.History{Faults: []*history.Fault{record}})
 }
 
 // listCandidates returns the nodes that target may name, in order of preference, and how many it needs.

@@ -1,8 +1,10 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,7 +41,7 @@ type metrics struct {
 
 func newMetrics(duration time.Duration) *metrics {
 	m := &metrics{duration: duration, summary: &history.Summary{Counters: map[string]float64{}, Failures: map[string]uint64{}, ScheduleLag: &history.Histogram{}}}
-	m.summary.Seconds = history.NewSeconds(duration)
+	m.summary.Seconds, m.summary.Requests = history.NewSeconds(duration), map[string]uint64{}
 	for index := range m.deliveries {
 		m.deliveries[index].bySecond = make([]history.Histogram, len(m.summary.Seconds))
 	}
@@ -67,6 +69,20 @@ func (m *metrics) addDelivery(deviceIndex int, scheduledTime int64) {
 		defer shard.Unlock()
 		shard.bySecond[second].Add(time.Duration(history.GetTime()-scheduledTime) * time.Microsecond)
 	}
+}
+
+// countRequest counts a transmission of the measured phase by its type and result.
+func (m *metrics) countRequest(attempt *history.Attempt) {
+	if _, isMeasured := m.findSecond(attempt.Start); !isMeasured {
+		return
+	}
+	name := cmp.Or(attempt.Name, attempt.Operation.String())
+	if !attempt.IsAccepted() {
+		name += ": " + attempt.Code.String()
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.summary.Requests[name]++
 }
 
 func (m *metrics) addOperation(operation plan.Operation, lag, latency time.Duration, err error) {
@@ -119,16 +135,30 @@ func (m *metrics) getCounter(name string) float64 {
 	return m.summary.Counters[name]
 }
 
-// buildSummary is called once, after every device has stopped.
+// buildSummary returns a copy of the measurements so far.
 func (m *metrics) buildSummary() *history.Summary {
-	m.summary.Measured = &history.Interval{Start: m.startTime.Load(), End: m.startTime.Load() + m.duration.Microseconds()}
-	m.summary.Counters[report.CounterDeliveries] = float64(m.deliveryCount.Load())
-	for shard := range m.deliveries {
-		for index, second := range m.summary.Seconds {
-			second.Deliveries.Merge(&m.deliveries[shard].bySecond[index])
+	m.mutex.Lock()
+	summary := m.summary.CloneVT()
+	m.mutex.Unlock()
+	summary.Measured = &history.Interval{Start: m.startTime.Load(), End: m.startTime.Load() + m.duration.Microseconds()}
+	summary.Counters[report.CounterDeliveries] = float64(m.deliveryCount.Load())
+	for shardIndex := range m.deliveries {
+		shard := &m.deliveries[shardIndex]
+		shard.Lock()
+		for index, second := range summary.Seconds {
+			second.Deliveries.Merge(&shard.bySecond[index])
 		}
+		shard.Unlock()
 	}
-	return m.summary
+	return summary
+}
+
+// readProcessStat returns the zero value if the operating system has no /proc.
+func readProcessStat() (stat procfs.ProcStat) {
+	if process, err := procfs.Self(); err == nil {
+		stat, _ = process.Stat()
+	}
+	return stat
 }
 
 // usage holds cumulative resource use. Values that the operating system does not offer are zero.
@@ -141,9 +171,8 @@ func (w *worker) readUsage() (u usage) {
 	if filesystem, err := procfs.NewDefaultFS(); err == nil {
 		machine, _ := filesystem.Stat()
 		process, _ := filesystem.Self()
-		processStat, _ := process.Stat()
 		processStatus, _ := process.NewStatus()
-		u.workerSeconds = processStat.CPUTime()
+		u.workerSeconds = readProcessStat().CPUTime()
 		for _, index := range processStatus.CpusAllowedList {
 			cpu := machine.CPU[int64(index)]
 			u.busySeconds += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
@@ -166,8 +195,8 @@ func (w *worker) measureUsage(ctx context.Context, start time.Time) {
 	sleepUntil(ctx, start)
 	before, m := w.readUsage(), w.metrics
 	for sleepFor(ctx, progressInterval) {
-		w.printProgress("measure: %v of %v, %.0f messages, %.0f commits, %d deliveries", time.Since(start).Round(time.Second), m.duration,
-			m.getCounter(report.CounterMessages), m.getCounter(report.CounterCommits), m.deliveryCount.Load())
+		w.printProgress("measure: %v of %v, %.0f messages, %.0f commits, %d deliveries, %d goroutines", time.Since(start).Round(time.Second), m.duration,
+			m.getCounter(report.CounterMessages), m.getCounter(report.CounterCommits), m.deliveryCount.Load(), runtime.NumGoroutine())
 	}
 	after, seconds := w.readUsage(), time.Since(start).Seconds()
 	m.mutex.Lock()

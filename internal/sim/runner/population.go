@@ -2,27 +2,24 @@ package runner
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"korvel.example/korvel/device"
-	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/report"
 )
 
 const (
-	devicesPerConnection = 64
 	// spareKeyPackageCount is each user's pool of single-use KeyPackages for the measured phase.
 	spareKeyPackageCount = 4
 	minCacheEntries      = 1 << 16
-	minJoinPollInterval  = 2 * time.Millisecond
-	maxJoinPollInterval  = 50 * time.Millisecond
 )
 
 func (w *worker) joinWorkers(ctx context.Context) error {
 	w.allocateDevices()
+	w.selectGroups()
+	w.countPopulation()
+	w.dialSetupClients()
 	return w.runInLockstep(ctx, w.joinBarrier)
 }
 
@@ -30,10 +27,12 @@ func (w *worker) joinWorkers(ctx context.Context) error {
 func (w *worker) buildPopulation(ctx context.Context) error {
 	offlineGroups, onlineGroups := w.partitionGroups()
 	return w.runInLockstep(ctx,
-		func(ctx context.Context) error { return runStep(ctx, w, "enrol users", w.localUsers, w.enrolUser) },
+		func(ctx context.Context) error {
+			return runStep(ctx, w, "enrol users", tasksPerCore, w.localUsers, w.enrolUser)
+		},
 		w.claimKeyPackages,
 		func(ctx context.Context) error {
-			return runStep(ctx, w, "upload KeyPackages", w.localUsers, func(ctx context.Context, user int) error {
+			return runStep(ctx, w, "upload KeyPackages", tasksPerCore, w.localUsers, func(ctx context.Context, user int) error {
 				return w.getFirstDevice(user).UploadKeyPackages(ctx, spareKeyPackageCount)
 			})
 		},
@@ -51,17 +50,13 @@ func (w *worker) buildPopulation(ctx context.Context) error {
 func (w *worker) prepareRevocations(ctx context.Context) error {
 	return w.runInLockstep(ctx,
 		func(ctx context.Context) error {
-			return runStep(ctx, w, "prepare revoked users", w.revocations, func(ctx context.Context, r *revocation) error { return r.prepareDevices(ctx) })
+			return runStep(ctx, w, "prepare revoked users", tasksPerCore, w.revocations, func(ctx context.Context, r *revocation) error { return r.prepareDevices(ctx) })
 		},
 		func(ctx context.Context) error {
-			return runStep(ctx, w, "start siblings", w.revocations, func(ctx context.Context, r *revocation) error { return r.startCurrentSiblings(ctx) })
+			return runStep(ctx, w, "start siblings", tasksPerCore, w.revocations, func(ctx context.Context, r *revocation) error { return r.startCurrentSiblings(ctx) })
 		},
-		w.syncDevices,
+		w.spreadDevices,
 	)
-}
-
-func (w *worker) syncDevices(ctx context.Context) error {
-	return runStep(ctx, w, "sync devices", w.listOnlineDevices(), w.syncNewDevice)
 }
 
 // runInLockstep waits for all workers after each phase.
@@ -79,39 +74,56 @@ func (w *worker) runInLockstep(ctx context.Context, phases ...func(context.Conte
 
 func (w *worker) allocateDevices() {
 	w.devices = make([]*simulatedDevice, w.plan.DeviceCount)
-	counters := w.metrics.summary.Counters
-	for index, user := range w.plan.Users {
-		if !w.isLocal(index) {
+	for index, workerIndex := range w.plan.AssignUsers(w.Workers) {
+		if int(workerIndex) != w.WorkerIndex {
 			continue
 		}
 		w.localUsers = append(w.localUsers, index)
+		user := w.plan.Users[index]
 		for offset := range user.DeviceCount {
 			w.devices[user.FirstDevice+offset] = &simulatedDevice{worker: w, index: user.FirstDevice + offset, user: index, isOnline: offset < user.OnlineCount}
 		}
 		if w.plan.IsRevoked(index) {
 			w.revocations = append(w.revocations, w.newRevocation(&w.plan.Revocations[index]))
 		}
+		w.organizations = append(w.organizations, w.plan.GetOrganization(index))
+	}
+	w.organizations = slices.Compact(w.organizations)
+}
+
+func (w *worker) selectGroups() {
+	for _, organization := range w.organizations {
+		w.plan.BuildGroups(organization)
+		for index, group := range organization.Groups {
+			if slices.ContainsFunc(group.Members, func(user int32) bool { return w.isLocal(int(user)) }) {
+				w.groups = append(w.groups, &organization.Groups[index])
+			}
+		}
+	}
+}
+
+// countPopulation also sizes the cache that the devices share.
+func (w *worker) countPopulation() {
+	counters := w.metrics.summary.Counters
+	for _, index := range w.localUsers {
+		user := w.plan.Users[index]
 		counters[report.CounterUsers]++
 		counters[report.CounterDevices] += float64(user.DeviceCount)
 		counters[report.CounterOnlineDevices] += float64(user.OnlineCount)
 		counters[report.CounterMemberships] += float64(user.GroupCount)
 	}
 	w.shared = device.NewShared(max(minCacheEntries, int(counters[report.CounterMemberships])/4))
-	for range max(int(counters[report.CounterOnlineDevices])/devicesPerConnection, 2*len(w.profile.Addresses)) {
-		w.clients = append(w.clients, w.dialClient(w.profile.Addresses...))
-	}
-	if len(w.revocations) > 0 {
-		for _, address := range w.profile.Addresses {
-			w.nodeClients = append(w.nodeClients, w.dialClient(address))
-		}
-	}
 }
 
 // enrolUser enrols the first device and, for an ordinary user, links the others. Of the offline
 // devices, only the first is kept: it acts when a group has no online member.
 func (w *worker) enrolUser(ctx context.Context, user int) error {
 	first := w.getFirstDevice(user)
-	enrolled, err := device.Enrol(ctx, first.buildConfig())
+	var enrolled *device.Device
+	err := w.retryCall(ctx, func() (err error) {
+		enrolled, err = device.Enrol(ctx, first.buildConfig())
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("enrol %s: %w", w.formatUserName(user), err)
 	}
@@ -119,7 +131,7 @@ func (w *worker) enrolUser(ctx context.Context, user int) error {
 		return nil
 	}
 	for _, d := range w.devices[first.index+1 : first.index+w.plan.Users[user].DeviceCount] {
-		if err := d.linkDevice(ctx, first, d.buildConfig()); err != nil {
+		if err := w.retryCall(ctx, func() error { return d.linkDevice(ctx, first, d.buildConfig()) }); err != nil {
 			return err
 		}
 		if !d.isOnline {
@@ -153,7 +165,7 @@ func (w *worker) claimKeyPackages(ctx context.Context) error {
 	w.keyPackages = make([]*device.KeyPackage, len(w.plan.Users))
 	var users []int32
 	isListed := make([]bool, len(w.plan.Users))
-	for _, group := range w.plan.Groups {
+	for _, group := range w.groups {
 		for _, commit := range group.ListSetupCommits() {
 			for _, user := range commit.AddedUsers {
 				if !isListed[user] && (w.isLocal(int(commit.Committer)) || w.isLocal(int(user))) {
@@ -162,65 +174,13 @@ func (w *worker) claimKeyPackages(ctx context.Context) error {
 			}
 		}
 	}
-	return runStep(ctx, w, "claim KeyPackages", users, func(ctx context.Context, user int32) (err error) {
+	return runStep(ctx, w, "claim KeyPackages", tasksPerCore, users, func(ctx context.Context, user int32) error {
 		claimant := w.getFirstDevice(w.localUsers[int(user+1)%len(w.localUsers)])
-		w.keyPackages[user], err = claimant.ClaimKeyPackage(ctx, w.formatUserName(int(user)))
-		return err
+		return w.retryCall(ctx, func() (err error) {
+			w.keyPackages[user], err = claimant.ClaimKeyPackage(ctx, w.formatUserName(int(user)))
+			return err
+		})
 	})
-}
-
-// partitionGroups separates the groups in which an offline user acts during set-up. Those are built
-// first, so that offline users disconnect before the bulk of their groups exists. Large groups come
-// first in both lists.
-func (w *worker) partitionGroups() (offlineGroups, onlineGroups []int) {
-	for index, group := range w.plan.Groups {
-		isOffline := func(member int) bool { return w.plan.Users[group.Members[member]].OnlineCount == 0 }
-		if isOffline(0) || slices.ContainsFunc(group.FillerIndexes, isOffline) {
-			offlineGroups = append(offlineGroups, index)
-		} else {
-			onlineGroups = append(onlineGroups, index)
-		}
-	}
-	for _, groups := range [][]int{offlineGroups, onlineGroups} {
-		slices.SortStableFunc(groups, func(a, b int) int { return len(w.plan.Groups[b].Members) - len(w.plan.Groups[a].Members) })
-	}
-	return offlineGroups, onlineGroups
-}
-
-// buildGroups makes the local steps of building groups. Every worker takes them in the same order,
-// so waiting for another worker's step cannot deadlock.
-func (w *worker) buildGroups(ctx context.Context, description string, groups []int) error {
-	return runStep(ctx, w, "build "+description+", largest first", groups, func(ctx context.Context, group int) (err error) {
-		id := w.buildGroupID(group)
-		if owner := w.getOwner(group); owner != nil {
-			err = owner.CreateGroupWithID(ctx, id)
-		}
-		for _, commit := range w.plan.Groups[group].ListSetupCommits() {
-			if committer := w.getFirstDevice(int(commit.Committer)); committer != nil && err == nil {
-				err = committer.makeSetupCommit(ctx, id, commit)
-			}
-		}
-		if err != nil {
-			return fmt.Errorf("group %d: %w", group, err)
-		}
-		return nil
-	})
-}
-
-func (d *simulatedDevice) makeSetupCommit(ctx context.Context, group device.GroupID, commit plan.SetupCommit) error {
-	for interval := minJoinPollInterval; ; interval = min(2*interval, maxJoinPollInterval) {
-		if _, err := d.GetGroup(group); err == nil {
-			break
-		} else if !sleepFor(ctx, interval) {
-			return errors.Join(err, ctx.Err())
-		}
-	}
-	change := device.Change{UpdateLeaf: commit.HasPath}
-	for _, user := range commit.AddedUsers {
-		change.Add = append(change.Add, d.worker.keyPackages[user])
-	}
-	_, err := d.Commit(ctx, group, change)
-	return err
 }
 
 func (d *simulatedDevice) syncAndUpdate(ctx context.Context, group int) error {
@@ -231,16 +191,6 @@ func (d *simulatedDevice) syncAndUpdate(ctx context.Context, group int) error {
 	}
 	if err != nil {
 		return fmt.Errorf("device %d updating its leaf in group %d: %w", d.index, group, err)
-	}
-	return nil
-}
-
-func (w *worker) syncNewDevice(ctx context.Context, d *simulatedDevice) error {
-	if err := d.Sync(ctx); err != nil {
-		return fmt.Errorf("device %d: %w", d.index, err)
-	}
-	if actual, expected := len(d.ListGroups()), w.plan.Users[d.user].GroupCount; actual < expected {
-		return fmt.Errorf("device %d is in %d groups, expected %d", d.index, actual, expected)
 	}
 	return nil
 }

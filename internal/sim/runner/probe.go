@@ -16,7 +16,7 @@ const (
 
 // startLatencyProbe does nothing except in the last worker.
 func (w *worker) startLatencyProbe(ctx context.Context) (err error) {
-	if w.WorkerIndex == w.WorkerCount-1 {
+	if w.WorkerIndex == w.Workers.Count-1 {
 		rate := min(max(int(w.Workload.Traffic.MessagesPerSecond/probeRateDivisor), minProbeRate), maxProbeRate)
 		w.latencyProbe, err = probe.Start(ctx, probe.Config{Profile: w.profile, GroupCount: rate, Duration: w.Workload.Duration.Duration}, w.logFile)
 	}

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/device"
@@ -40,8 +41,13 @@ type Options struct {
 	Directory   string
 	HistoryPath string
 	// External names a running cluster, on which no fault is injected. Nil starts a local one.
-	External                 *profile.Profile
-	WorkerIndex, WorkerCount int
+	External    *profile.Profile
+	WorkerIndex int
+	Workers     plan.Workers
+	// StartDelay is added between set-up and the measured phase, whose start is printed before it.
+	StartDelay time.Duration
+	// MeasurementsPath, if set, receives a history with only the measurements, before verification.
+	MeasurementsPath string
 	// SavePopulation is a directory. If it is set, the run only builds the population and saves it
 	// there. LoadPopulation names such a directory, which replaces building.
 	SavePopulation, LoadPopulation string
@@ -62,15 +68,19 @@ type worker struct {
 	cluster   *localcluster.Cluster // nil with an external cluster
 	profile   profile.Profile
 	tlsConfig *tls.Config
-	// clients fail over between nodes; nodeClients[i] stays on node i.
-	clients, nodeClients []*transport.Client
-	shared               *device.Shared
-	barrier              *barrier
-	latencyProbe         *probe.Process // nil except in the last worker
+	// nodeClients[i] stays on node i. The others fail over.
+	setupClients, nodeClients, allClients []*transport.Client
+	shared                                *device.Shared
+	barrier                               *barrier
+	latencyProbe                          *probe.Process // nil except in the last worker
 
-	localUsers  []int
-	devices     []*simulatedDevice // by plan index; nil for another worker's
-	devicesByID sync.Map           // device.ID to *simulatedDevice
+	localUsers []int
+	// organizations and groups are those with a local user.
+	organizations []*plan.Organization
+	groups        []*plan.Group
+	builder       atomic.Pointer[groupBuilder] // nil except while groups are built
+	devices       []*simulatedDevice           // by plan index; nil for another worker's
+	devicesByID   sync.Map                     // device.ID to *simulatedDevice
 	// keyPackages holds the last-resort KeyPackages with which set-up adds users, by user.
 	keyPackages []*device.KeyPackage
 	revocations []*revocation
@@ -81,7 +91,7 @@ type worker struct {
 // Run executes the workload and writes the history to options.HistoryPath. It stops everything that
 // it started. A broken promise is no error here: the checker finds it in the history.
 func Run(ctx context.Context, options Options) (err error) {
-	w := &worker{Options: options, plan: plan.Build(options.Workload), metrics: newMetrics(options.Workload.Duration.Duration), startedAt: time.Now()}
+	w := &worker{Options: options, plan: plan.New(options.Workload), metrics: newMetrics(options.Workload.Duration.Duration), startedAt: time.Now()}
 	if w.logFile, err = os.OpenFile(filepath.Join(w.Directory, "devices.log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600); err != nil {
 		return err
 	}
@@ -103,10 +113,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	cancel()
 	w.stopProcesses()
 	if err == nil && w.SavePopulation == "" {
-		summary := w.metrics.buildSummary()
-		summary.Workload, summary.Seed = w.Workload.Name, w.Workload.Seed
-		summary.Worker, summary.WorkerCount = uint32(w.WorkerIndex), uint32(w.WorkerCount)
-		w.recorder.Record(func(h *history.History) { h.Summaries = append(h.Summaries, summary) })
+		w.recordSummary(w.recorder)
 	}
 	return errors.Join(err, w.recorder.Close())
 }
@@ -119,7 +126,7 @@ func (w *worker) selectPhases() (phases []func(context.Context) error, err error
 		if _, err := os.Stat(w.HistoryPath); err == nil {
 			return nil, fmt.Errorf("%s already holds a population", w.SavePopulation)
 		}
-		return append(phases, w.buildPopulation, w.syncDevices, w.savePopulation), os.MkdirAll(w.SavePopulation, 0o700)
+		return append(phases, w.buildPopulation, w.spreadDevices, w.savePopulation), os.MkdirAll(w.SavePopulation, 0o700)
 	}
 	createPopulation := w.buildPopulation
 	if w.LoadPopulation != "" {
@@ -130,7 +137,7 @@ func (w *worker) selectPhases() (phases []func(context.Context) error, err error
 			return nil, fmt.Errorf("copy the cluster of population %s: %w", w.LoadPopulation, err)
 		}
 	}
-	return append(phases, createPopulation, w.prepareRevocations, w.startLatencyProbe, w.runMeasuredPhase, w.verifyRun), nil
+	return append(phases, createPopulation, w.prepareRevocations, w.startLatencyProbe, w.runMeasuredPhase, w.saveMeasurements, w.verifyRun), nil
 }
 
 func (w *worker) connectCluster(ctx context.Context) (err error) {
@@ -156,19 +163,22 @@ func (w *worker) runMeasuredPhase(ctx context.Context) error {
 		return err
 	}
 	runtime.GC()
-	lastArrival, err := w.barrier.waitForWorkers(ctx)
+	lastArrival, err := w.passBarrier(ctx)
 	if err != nil {
 		return err
 	}
 	w.metrics.summary.SetupSeconds = time.Since(w.startedAt).Seconds()
-	start := time.Now().Add(time.Until(lastArrival) + theftLeadTime)
+	start := time.Now().Add(time.Until(lastArrival) + w.StartDelay + theftLeadTime)
+	w.printProgress("the measured phase starts at Unix time %s", formatUnixTime(start))
 	w.metrics.startTime.Store(history.ConvertTime(start))
 	measured, cancel := context.WithDeadline(ctx, start.Add(w.Workload.Duration.Duration))
 	defer cancel()
 
 	var tasks sync.WaitGroup
 	healed := make(chan struct{})
-	tasks.Go(func() { w.runTraffic(ctx, start) })
+	for _, organization := range w.organizations {
+		tasks.Go(func() { w.runTraffic(ctx, organization, start) })
+	}
 	tasks.Go(func() { w.runLatencyProbe(start) })
 	tasks.Go(func() { w.measureUsage(measured, start) })
 	tasks.Go(func() {
@@ -180,6 +190,32 @@ func (w *worker) runMeasuredPhase(ctx context.Context) error {
 	}
 	tasks.Wait()
 	return ctx.Err()
+}
+
+// saveMeasurements keeps the figures of a run whose verification may not finish.
+func (w *worker) saveMeasurements(context.Context) error {
+	if w.MeasurementsPath == "" {
+		return nil
+	}
+	recorder, err := history.NewRecorder(w.MeasurementsPath)
+	if err == nil {
+		for _, r := range w.revocations {
+			r.mutex.Lock()
+			recorder.Record(&history.History{Revocations: []*history.Revocation{r.record.CloneVT()}})
+			r.mutex.Unlock()
+		}
+		w.recordSummary(recorder)
+		err = recorder.Close()
+	}
+	w.reportError("save measurements", err)
+	return nil
+}
+
+func (w *worker) recordSummary(recorder *history.Recorder) {
+	summary := w.metrics.buildSummary()
+	summary.Workload, summary.Seed = w.Workload.Name, w.Workload.Seed
+	summary.Worker, summary.WorkerCount = uint32(w.WorkerIndex), uint32(w.Workers.Count)
+	recorder.Record(&history.History{Summaries: []*history.Summary{summary}})
 }
 
 func (w *worker) stopProcesses() {
@@ -195,7 +231,7 @@ func (w *worker) stopProcesses() {
 		}
 	}
 	w.barrier.close()
-	for _, client := range append(w.clients, w.nodeClients...) {
+	for _, client := range w.allClients {
 		client.Close()
 	}
 	if w.cluster != nil {
@@ -204,7 +240,9 @@ func (w *worker) stopProcesses() {
 }
 
 func (w *worker) printProgress(format string, arguments ...any) {
-	fmt.Fprintf(w.Progress, "%7.1fs  %s\n", time.Since(w.startedAt).Seconds(), fmt.Sprintf(format, arguments...))
+	process := readProcessStat()
+	fmt.Fprintf(w.Progress, "%6.1fs %5.0f CPU-s %5d MB  %s\n",
+		time.Since(w.startedAt).Seconds(), process.CPUTime(), process.ResidentMemory()/1e6, fmt.Sprintf(format, arguments...))
 }
 
 // reportError records that step could not be carried out, which fails the run. It returns err != nil.

@@ -43,7 +43,7 @@ func (o *Options) getPopulationPath(directory, name string) string {
 func (w *worker) describePopulation() string {
 	// These types have no value that JSON cannot encode.
 	text, _ := json.Marshal([]any{
-		populationFormatVersion, w.WorkerCount, w.External != nil,
+		populationFormatVersion, w.Workers, w.External != nil,
 		w.Workload.Name, w.Workload.Seed, w.Workload.Cluster, w.Workload.Population, w.Workload.HotGroups, w.Workload.Revocations,
 	})
 	return string(text)

@@ -80,7 +80,7 @@ func (s *siblingDevice) closeStore() (err error) {
 // prepareDevices links the siblings, which is cheaper than letting them follow the set-up of every
 // group, and lets those fall behind that the workload names.
 func (r *revocation) prepareDevices(ctx context.Context) error {
-	if err := r.worker.syncNewDevice(ctx, r.stolen); err != nil {
+	if err := r.worker.syncRevokedDevice(ctx, r.stolen); err != nil {
 		return err
 	}
 	if err := r.linkSiblings(ctx); err != nil {
@@ -88,7 +88,7 @@ func (r *revocation) prepareDevices(ctx context.Context) error {
 	}
 	for _, s := range r.siblings {
 		if workload.MissesCommits(s.state) {
-			if err := errors.Join(r.worker.syncNewDevice(ctx, s.simulatedDevice), s.closeStore()); err != nil {
+			if err := errors.Join(r.worker.syncRevokedDevice(ctx, s.simulatedDevice), s.closeStore()); err != nil {
 				return err
 			}
 		}
@@ -126,7 +126,7 @@ func (r *revocation) makeMissedCommits(ctx context.Context) error {
 		counts[groups[index%len(groups)]]++
 	}
 	name := fmt.Sprintf("make missed commits in groups of user %d", r.User)
-	return runStep(ctx, r.worker, name, groups[:len(counts)], func(ctx context.Context, group int) (err error) {
+	return runStep(ctx, r.worker, name, tasksPerCore, groups[:len(counts)], func(ctx context.Context, group int) (err error) {
 		for count := 0; count < counts[group] && err == nil; count++ {
 			err = r.findConnectedMember(group).syncAndUpdate(ctx, group)
 		}
@@ -150,7 +150,7 @@ func (r *revocation) startCurrentSiblings(ctx context.Context) error {
 		if workload.MissesCommits(s.state) {
 			continue
 		}
-		err := errors.Join(r.worker.syncNewDevice(ctx, s.simulatedDevice), s.closeStore())
+		err := errors.Join(r.worker.syncRevokedDevice(ctx, s.simulatedDevice), s.closeStore())
 		if err == nil {
 			err = r.startSibling(ctx, s)
 		}
@@ -161,7 +161,7 @@ func (r *revocation) startCurrentSiblings(ctx context.Context) error {
 			return err
 		}
 	}
-	err := r.worker.syncNewDevice(ctx, r.stolen)
+	err := r.worker.syncRevokedDevice(ctx, r.stolen)
 	if err == nil {
 		r.initialSecrets, err = r.stolen.ExportSecrets()
 	}

@@ -1,30 +1,37 @@
 package runner
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"korvel.example/korvel/device"
 )
 
 const (
 	progressInterval = 5 * time.Second
-	tasksPerCore     = 8
+	tasksPerCore     = 16
+	maxSetupAttempts = 6
+	setupRetryDelay  = time.Second
 )
 
-// runStep calls runTask for each item, in parallel, and prints progress. It stops at the first error.
-func runStep[T any](ctx context.Context, w *worker, name string, items []T, runTask func(context.Context, T) error) error {
+// runStep calls runTask for each item, parallelism at a time on each core, and prints progress. It
+// stops at the first error.
+func runStep[T any](ctx context.Context, w *worker, name string, parallelism int, items []T, runTask func(context.Context, T) error) error {
 	if len(items) == 0 {
 		return nil
 	}
 	var finishedCount atomic.Int64
-	result := make(chan error)
-	go func() {
+	describeProgress := func() string { return fmt.Sprintf("%d of %d", finishedCount.Load(), len(items)) }
+	return w.runWithProgress(name, describeProgress, func() error {
 		tasks, groupContext := errgroup.WithContext(ctx)
-		tasks.SetLimit(tasksPerCore * runtime.GOMAXPROCS(0))
+		tasks.SetLimit(parallelism * runtime.GOMAXPROCS(0))
 		for index := 0; index < len(items) && groupContext.Err() == nil; index++ {
 			tasks.Go(func() error {
 				taskContext, cancel := context.WithTimeout(groupContext, stepTimeout)
@@ -33,20 +40,39 @@ func runStep[T any](ctx context.Context, w *worker, name string, items []T, runT
 				return runTask(taskContext, items[index])
 			})
 		}
-		result <- tasks.Wait()
-	}()
+		return cmp.Or(tasks.Wait(), ctx.Err())
+	})
+}
+
+func (w *worker) runWithProgress(name string, describeProgress func() string, runWork func() error) error {
+	result := make(chan error)
+	go func() { result <- runWork() }()
 	for ticks := time.Tick(progressInterval); ; {
 		select {
 		case <-ticks:
-			w.printProgress("%s: %d of %d", name, finishedCount.Load(), len(items))
+			w.printProgress("%s: %s", name, describeProgress())
 		case err := <-result:
 			if err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
-			w.printProgress("%s: %d finished", name, finishedCount.Load())
-			return ctx.Err()
+			w.printProgress("%s: finished %s", name, describeProgress())
+			return nil
 		}
 	}
+}
+
+// retryCall repeats a call of set-up after a failure that the SDK does not retry, such as one of
+// sign-in. ErrAlreadyMember on a repetition means that an earlier attempt took effect.
+func (w *worker) retryCall(ctx context.Context, call func() error) error {
+	err := call()
+	for attemptCount := 1; err != nil && ctx.Err() == nil && attemptCount < maxSetupAttempts && !errors.Is(err, device.ErrAlreadyMember); attemptCount++ {
+		w.printProgress("attempt %d of %d failed: %v", attemptCount, maxSetupAttempts, err)
+		sleepFor(ctx, time.Duration(attemptCount)*setupRetryDelay)
+		if err = call(); errors.Is(err, device.ErrAlreadyMember) {
+			return nil
+		}
+	}
+	return err
 }
 
 // sleepUntil waits for deadline and reports whether ctx is still live.

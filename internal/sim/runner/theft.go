@@ -54,11 +54,11 @@ func (r *revocation) openStolenSessions(ctx context.Context) *stolenSessions {
 }
 
 func (s *stolenSessions) recordPush(update *korvelv1.GroupUpdate) {
-	s.device.worker.recorder.Record(func(h *history.History) {
-		for _, record := range update.Records {
-			h.Pushes = append(h.Pushes, &history.Push{Device: uint32(s.device.index), Group: observe.GetGroupKey(update.GroupId), Sequence: record.Sequence})
-		}
-	})
+	entries := &history.History{}
+	for _, record := range update.Records {
+		entries.Pushes = append(entries.Pushes, &history.Push{Device: uint32(s.device.index), Group: observe.GetGroupKey(update.GroupId), Sequence: record.Sequence})
+	}
+	s.device.worker.recorder.Record(entries)
 }
 
 func callOnce(ctx context.Context, session *transport.Session, request *korvelv1.Request) (*korvelv1.Response, error) {

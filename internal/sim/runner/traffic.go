@@ -19,12 +19,12 @@ const (
 
 var errInFlightLimit = errors.New("the load generator reached its limit of operations in flight")
 
-// runTraffic starts each local operation at its scheduled time, whether or not earlier ones have
-// finished, and then waits for all of them.
-func (w *worker) runTraffic(ctx context.Context, start time.Time) {
+// runTraffic starts each local operation of organization at its scheduled time, whether or not
+// earlier ones have finished, and then waits for all of them.
+func (w *worker) runTraffic(ctx context.Context, organization *plan.Organization, start time.Time) {
 	var operations errgroup.Group
 	operations.SetLimit(maxInFlightOperations)
-	for operation := range w.plan.GenerateTraffic() {
+	for operation := range w.plan.GenerateTraffic(organization) {
 		d, scheduled := w.devices[operation.Device], start.Add(operation.At)
 		if d == nil {
 			continue

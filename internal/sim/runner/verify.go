@@ -44,17 +44,25 @@ func (w *worker) verifyRun(ctx context.Context) error {
 	online := w.listOnlineDevices()
 	for _, runPhase := range []func() error{
 		func() error { return w.waitForWorkers(ctx) },
-		func() error { return runReportingStep(ctx, w, "resync siblings", w.revocations, resyncSiblings) },
-		func() error { return runReportingStep(ctx, w, "read revoked accounts", w.revocations, v.readAccount) },
+		func() error {
+			return runReportingStep(ctx, w, "resync siblings", tasksPerCore, w.revocations, resyncSiblings)
+		},
+		func() error {
+			return runReportingStep(ctx, w, "read revoked accounts", tasksPerCore, w.revocations, v.readAccount)
+		},
 		func() error { return w.resyncDevices(ctx, online) },
 		func() error { return w.waitForWorkers(ctx) },
 		func() error { return v.sendProbes(ctx) },
 		func() error { return w.waitForWorkers(ctx) },
-		func() error { return runReportingStep(ctx, w, "drain devices", online, drainDevice) },
-		func() error { return runReportingStep(ctx, w, "drain siblings", w.revocations, drainSiblings) },
+		func() error {
+			return runReportingStep(ctx, w, "drain devices", syncTasksPerCore, online, new(syncRound).drainDevice)
+		},
+		func() error {
+			return runReportingStep(ctx, w, "drain siblings", tasksPerCore, w.revocations, drainSiblings)
+		},
 		func() error { return w.waitForWorkers(ctx) },
 		func() error {
-			return runReportingStep(ctx, w, "audit logs", slices.Collect(maps.Values(v.groups)), v.auditGroup)
+			return runReportingStep(ctx, w, "audit logs", tasksPerCore, slices.Collect(maps.Values(v.groups)), v.auditGroup)
 		},
 	} {
 		if err := runPhase(); err != nil {
@@ -62,16 +70,16 @@ func (w *worker) verifyRun(ctx context.Context) error {
 		}
 	}
 	for _, r := range w.revocations {
-		w.recorder.Record(func(h *history.History) { h.Revocations = append(h.Revocations, r.record) })
+		w.recorder.Record(&history.History{Revocations: []*history.Revocation{r.record}})
 	}
 	return nil
 }
 
 // runReportingStep is runStep, except that a task's error goes into the report and stops no other task.
 // Many timeouts end the run, because a cluster that has not recovered would delay every task.
-func runReportingStep[T any](ctx context.Context, w *worker, name string, items []T, runTask func(context.Context, T) error) error {
+func runReportingStep[T any](ctx context.Context, w *worker, name string, parallelism int, items []T, runTask func(context.Context, T) error) error {
 	var timeoutCount atomic.Int64
-	return runStep(ctx, w, name, items, func(ctx context.Context, item T) error {
+	return runStep(ctx, w, name, parallelism, items, func(ctx context.Context, item T) error {
 		taskContext, cancel := context.WithTimeout(ctx, 2*operationTimeout)
 		defer cancel()
 		err := runTask(taskContext, item)
@@ -89,9 +97,9 @@ func (v *verifier) getSession(user int) *transport.Session {
 	if v.sessions[user] == nil {
 		key := v.getFirstDevice(user).PrivateKey()
 		if v.plan.IsRevoked(user) {
-			key = v.revocations[user/v.WorkerCount].siblings[0].privateKey
+			key = v.revocations[slices.IndexFunc(v.revocations, func(r *revocation) bool { return r.User == user })].siblings[0].privateKey
 		}
-		v.sessions[user] = v.clients[user%len(v.clients)].OpenSession(v.formatUserName(user), key, transport.Handler{})
+		v.sessions[user] = v.setupClients[user%len(v.setupClients)].OpenSession(v.formatUserName(user), key, transport.Handler{})
 	}
 	return v.sessions[user]
 }
@@ -109,9 +117,9 @@ func (v *verifier) addOwnedGroups() {
 			}
 		}
 	}
-	for index, group := range v.plan.Groups {
-		if owner := v.getOwner(index); owner != nil {
-			addGroup(index, owner, slices.ContainsFunc(group.Members, func(user int32) bool { return v.plan.IsRevoked(int(user)) }))
+	for _, group := range v.worker.groups {
+		if owner := v.getOwner(group.ID); owner != nil {
+			addGroup(group.ID, owner, slices.ContainsFunc(group.Members, func(user int32) bool { return v.plan.IsRevoked(int(user)) }))
 		}
 	}
 	for _, r := range v.revocations {
@@ -164,7 +172,7 @@ func (v *verifier) addRevokedMember(id device.GroupID, r *revocation) {
 	g := v.groups[id]
 	if g == nil {
 		// Outside the plan, this is a group of the stolen device. It has no other member to send the probe.
-		g = &auditedGroup{id: id, reader: r.User, isOwned: observe.GetGroupKey(id[:]) >= uint64(len(v.plan.Groups))}
+		g = &auditedGroup{id: id, reader: r.User, isOwned: v.plan.FindGroup(observe.GetGroupKey(id[:])) == nil}
 		if s := r.findLiveSibling(); s != nil && g.isOwned {
 			g.sendProbe = func(ctx context.Context) (uint64, error) {
 				return s.sendMessage(ctx, s.process.Load(), id, observe.BuildPlaintext(probeBytes, 0))
@@ -180,7 +188,7 @@ func (v *verifier) addRevokedMember(id device.GroupID, r *revocation) {
 // sendProbes connects offline owners as needed, and closes every offline device afterwards.
 func (v *verifier) sendProbes(ctx context.Context) error {
 	groups := slices.DeleteFunc(slices.Collect(maps.Values(v.groups)), func(g *auditedGroup) bool { return g.sendProbe == nil })
-	err := runReportingStep(ctx, v.worker, "send probes", groups, func(ctx context.Context, g *auditedGroup) (err error) {
+	err := runReportingStep(ctx, v.worker, "send probes", tasksPerCore, groups, func(ctx context.Context, g *auditedGroup) (err error) {
 		if g.probeSequence, err = g.sendProbe(ctx); err != nil {
 			return fmt.Errorf("group %d: %w", observe.GetGroupKey(g.id[:]), err)
 		}
@@ -193,14 +201,11 @@ func (v *verifier) sendProbes(ctx context.Context) error {
 	return err
 }
 
-func drainDevice(ctx context.Context, d *simulatedDevice) error {
-	err := d.Sync(ctx)
+func (r *syncRound) drainDevice(ctx context.Context, d *simulatedDevice) error {
+	err := r.syncDevice(ctx, d)
 	d.Disconnect()
 	d.recordFinalState(&history.Device{Drained: true}, observe.ListGroupStates(d.Device))
-	if err != nil {
-		return fmt.Errorf("device %d: %w", d.index, err)
-	}
-	return nil
+	return err
 }
 
 // resyncDevices finishes postponed resyncs. Each takes an epoch, so those of one group run in sequence.
@@ -213,7 +218,7 @@ func (w *worker) resyncDevices(ctx context.Context, devices []*simulatedDevice) 
 			}
 		}
 	}
-	return runStep(ctx, w, "resync groups", slices.Collect(maps.Keys(devicesByGroup)), func(ctx context.Context, group device.GroupID) error {
+	return runStep(ctx, w, "resync groups", tasksPerCore, slices.Collect(maps.Keys(devicesByGroup)), func(ctx context.Context, group device.GroupID) error {
 		for _, d := range devicesByGroup[group] {
 			w.reportError(fmt.Sprintf("resync device %d", d.index), observe.FinishResync(ctx, d.Device, group))
 		}
@@ -260,7 +265,7 @@ func (v *verifier) auditGroup(ctx context.Context, g *auditedGroup) error {
 		if log.ProbeSequence = g.probeSequence; err != nil {
 			log.Error = err.Error()
 		}
-		v.recorder.Record(func(h *history.History) { h.Logs = append(h.Logs, log) })
+		v.recorder.Record(&history.History{Logs: []*history.GroupLog{log}})
 	}
 	for _, r := range g.revocations {
 		err = errors.Join(err, v.leakLog(ctx, r, g.id, records))
@@ -276,7 +281,7 @@ func (v *verifier) auditGroup(ctx context.Context, g *auditedGroup) error {
 func (v *verifier) leakLog(ctx context.Context, r *revocation, id device.GroupID, records []*korvelv1.Record) error {
 	key := observe.GetGroupKey(id[:])
 	var joins []*korvelv1.GetJoinResponse
-	if key >= uint64(len(v.plan.Groups)) {
+	if v.plan.FindGroup(key) == nil {
 		response, err := v.getSession(r.User).Call(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_GetJoin{GetJoin: &korvelv1.GetJoinRequest{}}})
 		if err != nil {
 			return err

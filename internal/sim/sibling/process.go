@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/priority"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
 )
@@ -47,7 +48,7 @@ func Start(ctx context.Context, config Config, logFile *os.File, sink observe.Si
 	output, outputErr := command.StdoutPipe()
 	p := &Process{command: command, exited: make(chan struct{}), uptime: &history.Interval{Start: history.GetTime()}}
 	if err = errors.Join(inputErr, outputErr); err == nil {
-		err = command.Start()
+		err = priority.StartCommand(command)
 	}
 	if entryWriter.Close(); err != nil {
 		return nil, errors.Join(err, entryReader.Close())
