@@ -207,6 +207,7 @@ func (h *harness) startProxy() *proxy {
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	p.client = transport.Dial(transport.Config{
+		UseGRPC:   true,
 		Addresses: []string{server.Listener.Addr().String()}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig,
 	})
 	h.Cleanup(func() {
