@@ -30,7 +30,7 @@ const (
 type options struct {
 	system, rates, executable, profilePath               string
 	groupCount, shardCount, connectionCount, maxInFlight int
-	messageBytes, coresPerNode, firstCore                int
+	messageBytes, coresPerNode                           int
 	zipfExponent                                         float64
 	warmup, duration                                     time.Duration
 	clientProfilePath                                    string
@@ -58,7 +58,6 @@ func main() {
 	flag.IntVar(&o.maxInFlight, "in-flight", 8192, "limit of unacknowledged messages")
 	flag.IntVar(&o.messageBytes, "bytes", 400, "message size, at least 128")
 	flag.IntVar(&o.coresPerNode, "cores", 4, "cores of each server")
-	flag.IntVar(&o.firstCore, "first-core", 0, "index of the first core of the first server")
 	flag.Float64Var(&o.zipfExponent, "zipf", 0.8, "Zipf exponent over groups")
 	flag.DurationVar(&o.warmup, "warmup", 3*time.Second, "unmeasured load before each phase")
 	flag.DurationVar(&o.duration, "duration", 20*time.Second, "measured time of each phase")

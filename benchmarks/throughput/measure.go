@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"math"
 	"os"
 	"slices"
@@ -84,23 +85,26 @@ func readUsage(serverIDs []int) (usage resourceUsage, err error) {
 	return usage, nil
 }
 
-// pinProcesses gives each server its own cores and the generator all the others.
+// pinProcesses gives each server its own cores of this process's affinity mask, and the generator
+// the others. If the mask is too small for that, all processes share it.
 func pinProcesses(o *options, serverIDs []int) error {
 	var remaining unix.CPUSet
 	err := unix.SchedGetaffinity(0, &remaining)
-	for index, processID := range serverIDs {
+	if remaining.Count() <= len(serverIDs)*o.coresPerNode {
+		log.Printf("the servers and the generator share %d cores", remaining.Count())
+		return err
+	}
+	for _, processID := range serverIDs {
 		var cores unix.CPUSet
-		for offset := range o.coresPerNode {
-			core := o.firstCore + index*o.coresPerNode + offset
-			cores.Set(core)
-			remaining.Clear(core)
+		for core := 0; cores.Count() < o.coresPerNode; core++ {
+			if remaining.IsSet(core) {
+				cores.Set(core)
+				remaining.Clear(core)
+			}
 		}
 		err = errors.Join(err, pinThreads(processID, &cores))
 	}
-	if err = errors.Join(err, pinThreads(os.Getpid(), &remaining)); err != nil {
-		return fmt.Errorf("pin %d servers to %d cores each and the generator to the rest: %w", len(serverIDs), o.coresPerNode, err)
-	}
-	return nil
+	return errors.Join(err, pinThreads(os.Getpid(), &remaining))
 }
 
 func pinThreads(processID int, cores *unix.CPUSet) error {

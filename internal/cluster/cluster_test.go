@@ -215,3 +215,24 @@ func (c *testCluster) healNode(id shard.NodeID) {
 		c.startNode(id)
 	}
 }
+
+func TestPacedNodesKeepAcknowledgedWrites(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	w := c.startWorkload()
+	for _, failing := range firstNodes {
+		for _, id := range firstNodes {
+			pacer := c.machines[id].node.Pacer()
+			for range 1 << 20 { // keeps the node paced for several seconds
+				pacer.RecordRequest()
+			}
+			waitUntil(t, "a pacing period", func() (bool, any) { return pacer.GetPeriod() > 0, pacer.GetPeriod() })
+		}
+		w.waitForProgress()
+		c.cutPower(failing)
+		w.waitForProgress()
+		c.startNode(failing)
+		c.waitUntilHealthy()
+	}
+	w.stopAndVerify()
+}

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/pacing"
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
 )
@@ -140,6 +141,9 @@ func (n *Node) resolveAddress(id shard.NodeID, announced string) string {
 
 // Router returns the node's router.
 func (n *Node) Router() shard.Router { return n.router }
+
+// Pacer returns the pacer that batches the node's work.
+func (n *Node) Pacer() *pacing.Pacer { return n.transport.Pacer() }
 
 // Failed delivers an error that the node cannot continue from, such as a disk
 // failure. The process should close the node and exit.

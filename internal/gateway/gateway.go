@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/pacing"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -29,6 +30,8 @@ const (
 // Config configures a Gateway.
 type Config struct {
 	Router shard.Router
+	// Pacer, which may be nil, batches the reads of busy connections.
+	Pacer *pacing.Pacer
 	// BuildHello returns a new Hello with the service's public keys.
 	BuildHello func() *korvelv1.Hello
 	Limits     Limits
@@ -42,6 +45,7 @@ type Gateway struct {
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
+	pacer      *pacing.Pacer
 	router     shard.Router
 	layout     shard.Layout
 	buildHello func() *korvelv1.Hello
@@ -72,7 +76,7 @@ type Gateway struct {
 // Start returns a running Gateway.
 func Start(config Config) *Gateway {
 	g := &Gateway{
-		id: rand.Uint64(), router: config.Router, layout: config.Router.Layout(), buildHello: config.BuildHello,
+		id: rand.Uint64(), router: config.Router, pacer: config.Pacer, layout: config.Router.Layout(), buildHello: config.BuildHello,
 		limits: config.Limits.WithDefaults(), shardWindows: map[shard.ID]shardWindows{},
 		sessions: sessionRegistry{sessions: map[sessionKey]*session{}},
 	}

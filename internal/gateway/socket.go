@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"korvel.example/korvel/internal/pacing"
 )
 
 // freeInputBytes is the size of the partial frame that a socket may hold outside Limits.MaxInputBytes.
@@ -34,7 +36,18 @@ func newSocket(g *Gateway, raw net.Conn, config *tls.Config) *socket {
 		_ = tcp.SetKeepAlivePeriod(keepaliveInterval)
 	}
 	g.socketCount.Add(1)
-	return &socket{Conn: raw, tls: tls.Server(raw, config), gateway: g}
+	return &socket{Conn: raw, tls: tls.Server(&pacedConn{Conn: raw, pacer: g.pacer}, config), gateway: g}
+}
+
+// pacedConn is the connection below a socket's TLS layer.
+type pacedConn struct {
+	net.Conn
+	pacer  *pacing.Pacer
+	reader pacing.Reader
+}
+
+func (c *pacedConn) Read(buffer []byte) (int, error) {
+	return c.reader.ReadPaced(c.pacer, c.Conn, buffer)
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {

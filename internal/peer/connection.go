@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"korvel.example/korvel/internal/pacing"
 )
 
 const (
@@ -18,11 +18,7 @@ const (
 	// reply cannot be refused, so at twice this size the connection fails.
 	maxQueuedBytes  = 64 << 20
 	maxPendingCalls = 1 << 18
-	// A system call costs as much as tens of small frames, so a busy connection
-	// waits to coalesce. See journal/replication-batching.md.
-	maxWritesPerSecond = 1000
-	maxWriteBurst      = 64
-	readBufferBytes    = 4 << 10
+	readBufferBytes = 4 << 10
 
 	// Liveness is counted in monitor ticks, so a pause of this process does not
 	// count against its peers.
@@ -41,6 +37,7 @@ var (
 type connection struct {
 	transport *Transport
 	node      NodeID
+	lane      Lane // of an outbound connection
 	// unregister removes an established outbound connection from the transport.
 	// It is nil for an inbound connection.
 	unregister  func()
@@ -136,14 +133,13 @@ func (c *connection) sendReply(callID uint64, payload []byte, err error) {
 
 func (c *connection) writeFrames(socket *secureSocket) error {
 	var batch sendQueue
-	limiter := rate.NewLimiter(maxWritesPerSecond, maxWriteBurst)
 	for {
 		select {
 		case <-c.wakeWriter:
 		case <-c.failed:
 			return net.ErrClosed
 		}
-		time.Sleep(limiter.Reserve().Delay())
+		time.Sleep(c.getWriteDelay())
 		c.mutex.Lock()
 		batch, c.queue = c.queue, batch
 		c.lastWrittenCallID = c.lastCallID
@@ -154,6 +150,18 @@ func (c *connection) writeFrames(socket *secureSocket) error {
 		}
 		c.transport.writeCount.Add(1)
 	}
+}
+
+// getWriteDelay returns how long queued frames wait for others. Raft frames do
+// not wait, because each is a batch already.
+func (c *connection) getWriteDelay() time.Duration {
+	switch pacer := c.transport.Pacer(); {
+	case c.unregister == nil:
+		return pacer.GetLinger()
+	case c.lane == LaneRequest:
+		return pacer.GetDelay(pacing.StageForward)
+	}
+	return 0
 }
 
 // activityReader records each read, so that a large frame on a slow link
@@ -195,6 +203,7 @@ func (c *connection) readFrames(socket io.Reader) error {
 func (c *connection) dispatchMessage(message Message, callID uint64) {
 	var reply ReplyFunc
 	if callID != 0 {
+		c.transport.pacer.RecordRequest()
 		reply = func(payload []byte, err error) { c.sendReply(callID, payload, err) }
 	}
 	if err := c.transport.dispatch(c.node, message, reply); err != nil && callID != 0 {

@@ -3,7 +3,7 @@
 //
 // A node dials one connection for each peer and Lane on first use, and closes
 // it when idle. Sending never blocks: frames are copied to a bounded queue,
-// and everything queued during one write leaves in the next. Handlers and
+// which a busy node writes once per period (package pacing). Handlers and
 // callbacks run on the connection's read goroutine and must not block.
 package peer
 
@@ -19,6 +19,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"korvel.example/korvel/internal/pacing"
 )
 
 // NodeID identifies a node of the cluster. Zero means no node.
@@ -102,6 +104,7 @@ type Transport struct {
 	clusterID  atomic.Uint64
 	writeCount atomic.Uint64
 	sentBytes  atomic.Uint64
+	pacer      pacing.Pacer
 
 	mutex       sync.RWMutex
 	outbound    map[destination]*connection
@@ -126,6 +129,9 @@ func NewTransport(config Config) *Transport {
 
 // NodeID returns the ID of the local node.
 func (t *Transport) NodeID() NodeID { return t.config.NodeID }
+
+// Pacer returns the node's pacer, whose period follows the transport's request rate.
+func (t *Transport) Pacer() *pacing.Pacer { return &t.pacer }
 
 // SetClusterID makes later handshakes fail with a peer that has a different,
 // non-zero cluster ID.
@@ -177,6 +183,9 @@ func (t *Transport) submit(node NodeID, lane Lane, message Message, callback Rep
 	if len(message.Payload) > MaxPayloadBytes {
 		return fmt.Errorf("%w: %w", ErrNotSent, newSizeError(len(message.Payload)))
 	}
+	if lane == LaneRequest {
+		t.pacer.RecordRequest()
+	}
 	if node == t.config.NodeID {
 		return t.dispatch(node, message, callback)
 	}
@@ -219,7 +228,7 @@ func (t *Transport) createOutbound(to destination) (*connection, error) {
 	}
 	if t.outbound[to] == nil {
 		c := newConnection(t, to.node)
-		t.outbound[to] = c
+		t.outbound[to], c.lane = c, to.lane
 		t.goroutines.Go(func() { t.serveOutbound(to, c) })
 	}
 	return t.outbound[to], nil
@@ -278,9 +287,14 @@ func (t *Transport) monitorConnections() {
 		t.mutex.RLock()
 		connections := slices.Collect(maps.Keys(t.connections))
 		t.mutex.RUnlock()
+		activeCount := 0
 		for _, c := range connections {
+			if c.hasReceived.Load() {
+				activeCount++
+			}
 			c.checkLiveness()
 		}
+		t.pacer.AdjustPeriod(monitorInterval, activeCount)
 	}
 }
 

@@ -7,7 +7,8 @@
 //     heartbeats never wait for a disk or a service. Each iteration sends at
 //     most one frame for each peer and lane.
 //   - One log writer syncs the records of all shards together. Commands that
-//     arrive during a sync become one Raft entry for each shard in the next.
+//     arrive during a sync, or during a period of package pacing, become one
+//     Raft entry for each shard.
 //   - One applier for each replica runs committed commands against a Pebble
 //     batch. Pebble's own log is off: the applied index is stored with the
 //     state, and a restart replays the entries after it.

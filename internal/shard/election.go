@@ -24,7 +24,7 @@ type leadership struct {
 	recentCommits    [3]uint64
 	nextCreationTick int
 	isCreating       bool
-	isProposing      bool // listed in eventLoop.proposing
+	isScheduled      bool // listed in eventLoop.scheduled
 }
 
 func (r *replica) LeaderContext() context.Context {

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"korvel.example/korvel/internal/pacing"
 	"korvel.example/korvel/internal/shard/wal"
 )
 
@@ -12,6 +13,20 @@ type logWrite struct {
 	callbacks []func()
 }
 
+// batchTimer delays an action of the event loop once. The zero value is not started.
+type batchTimer struct {
+	expiry     <-chan time.Time
+	hasExpired bool
+}
+
+// isDue reports whether the action may run, and otherwise starts the timer if necessary.
+func (t *batchTimer) isDue(delay time.Duration) bool {
+	if t.expiry == nil && delay > 0 {
+		t.expiry = time.After(delay)
+	}
+	return t.expiry == nil || t.hasExpired
+}
+
 // eventLoop is the part of Host that only the event loop's goroutine accesses.
 type eventLoop struct {
 	isStarted       bool
@@ -19,11 +34,11 @@ type eventLoop struct {
 	tickCount       int
 	targets         map[ID][]NodeID
 	dirty           []*replica // may have a Raft Ready
-	proposing       []*replica // have queued proposals
+	scheduled       []*replica // have proposals or reads for the next round
 	outbox          map[outboxKey]outboxFrame
 	stagedSnapshots map[uint64]*stagedSnapshot // by transfer ID
-	isBatching      bool                       // proposals wait for batchTimer
-	batchTimer      *time.Timer
+	// roundTimer delays the next Raft round, and writeTimer the next log write.
+	roundTimer, writeTimer batchTimer
 	// appliersDone holds, for each shard, a channel that closes when its newest
 	// applier exits. The applier of a replacement replica waits for it.
 	appliersDone map[ID]chan struct{}
@@ -38,7 +53,6 @@ func (l *eventLoop) initialize(logEnd uint64) {
 	l.outbox, l.appliersDone = map[outboxKey]outboxFrame{}, map[ID]chan struct{}{}
 	l.nextWrite, l.idleWrite, l.writes = &logWrite{}, &logWrite{}, make(chan *logWrite, 1)
 	l.nextWrite.batch.Reset(logEnd)
-	l.batchTimer = time.NewTimer(0)
 	l.stagedSnapshots = map[uint64]*stagedSnapshot{}
 }
 
@@ -57,8 +71,10 @@ func (h *Host) runEventLoop() {
 		case <-h.ctx.Done():
 			return
 		case <-h.events.ready:
-		case <-h.loop.batchTimer.C:
-			h.loop.isBatching = false
+		case <-h.loop.roundTimer.expiry:
+			h.loop.roundTimer.hasExpired = true
+		case <-h.loop.writeTimer.expiry:
+			h.loop.writeTimer.hasExpired = true
 		case <-ticker.C:
 			isTick = true
 		}
@@ -76,40 +92,43 @@ func (h *Host) runEventLoop() {
 // and one frame for each peer and lane.
 func (h *Host) advanceReplicas() {
 	l := &h.loop
-	for {
-		if l.idleWrite != nil && !l.isBatching && len(l.proposing) > 0 {
-			h.appendProposals()
-		}
+	for isActive := true; isActive; isActive = len(l.dirty) > 0 {
+		h.startRoundIfDue()
 		for index := 0; index < len(l.dirty); index++ { // processReady may append to l.dirty
 			l.dirty[index].processReady()
 		}
 		l.dirty = l.dirty[:0]
 		h.startLogWrite()
-		if len(l.dirty) == 0 {
-			break
-		}
+		h.startRoundIfDue() // processReady may have scheduled reads
 	}
 }
 
-// appendProposals starts a replication round. A round costs CPU for each shard
-// in it, almost whatever the number of commands, so the next round is delayed in
-// proportion. A single shard is never delayed. See journal/replication-batching.md.
-func (h *Host) appendProposals() {
-	const delayPerShard = 500 * time.Microsecond
+// startRoundIfDue passes the queued proposals and reads to Raft. A round costs CPU for
+// each shard in it, almost whatever the number of commands, so a node that is not
+// paced still starts only one for each log write.
+func (h *Host) startRoundIfDue() {
 	l := &h.loop
-	for _, r := range l.proposing {
+	if len(l.scheduled) == 0 || !l.roundTimer.isDue(h.pacer.GetDelay(pacing.StageReplicate)) {
+		return
+	}
+	if l.idleWrite == nil && !l.roundTimer.hasExpired {
+		return
+	}
+	scheduled := l.scheduled
+	l.scheduled, l.roundTimer = nil, batchTimer{}
+	for _, r := range scheduled {
 		r.appendQueuedProposals()
+		r.requestReadIndex()
 	}
-	if delay := min(time.Duration(len(l.proposing)-1)*delayPerShard, h.config.MaxBatchDelay); delay > 0 {
-		l.isBatching = true
-		l.batchTimer.Reset(delay)
-	}
-	l.proposing = l.proposing[:0]
 }
 
 func (h *Host) startLogWrite() {
 	l := &h.loop
 	for l.idleWrite != nil && l.nextWrite.batch.Len()+len(l.nextWrite.callbacks) > 0 {
+		if l.nextWrite.batch.Len() > 0 && !l.writeTimer.isDue(h.pacer.GetLinger()) {
+			return
+		}
+		l.writeTimer = batchTimer{}
 		write := l.nextWrite
 		l.nextWrite, l.idleWrite, l.writeStartTick = l.idleWrite, nil, l.tickCount
 		l.nextWrite.batch.Reset(write.batch.EndPosition())

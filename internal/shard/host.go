@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"korvel.example/korvel/internal/pacing"
 	"korvel.example/korvel/internal/peer"
 )
 
@@ -23,9 +24,6 @@ type Tuning struct {
 	// TickInterval is the heartbeat interval (100 ms). An election starts after
 	// 6 to 11 ticks without a heartbeat.
 	TickInterval time.Duration
-	// MaxBatchDelay (4 ms) bounds the wait for more commands between replication
-	// rounds on a busy node. A negative value disables the wait.
-	MaxBatchDelay time.Duration
 	// LogRetentionBytes is the size of write-ahead log (512 MiB) from which a
 	// lagging replica can catch up without a snapshot.
 	LogRetentionBytes int
@@ -43,7 +41,6 @@ type Tuning struct {
 // ApplyDefaults replaces each zero setting with its default.
 func (t *Tuning) ApplyDefaults() {
 	t.TickInterval = cmp.Or(t.TickInterval, 100*time.Millisecond)
-	t.MaxBatchDelay = cmp.Or(t.MaxBatchDelay, 4*time.Millisecond)
 	t.LogRetentionBytes = cmp.Or(t.LogRetentionBytes, 512<<20)
 	t.MemTableBytes = cmp.Or(t.MemTableBytes, 32<<20)
 	t.BlockCacheBytes = cmp.Or(t.BlockCacheBytes, 256<<20)
@@ -84,6 +81,7 @@ type Host struct {
 	config     HostConfig
 	nodeID     NodeID
 	storage    *storage
+	pacer      *pacing.Pacer
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -115,7 +113,8 @@ func OpenHost(config HostConfig) (*Host, error) {
 
 func openHostOnce(config HostConfig) (*Host, error) {
 	h := &Host{
-		config: config, nodeID: config.Transport.NodeID(), failure: make(chan error, 1), events: newQueue[func()](),
+		config: config, nodeID: config.Transport.NodeID(), pacer: config.Transport.Pacer(),
+		failure: make(chan error, 1), events: newQueue[func()](),
 		snapshotSlots:   make(chan struct{}, maxConcurrentSnapshots),
 		snapshotLimiter: rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotChunkBytes),
 		logReads:        make(chan func(), 1024),

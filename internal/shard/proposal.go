@@ -83,7 +83,7 @@ func (r *replica) enqueueProposal(ctx context.Context, p proposal) error {
 	}
 	r.addProposedBytes(len(p.command) + proposalOverheadBytes)
 	if r.intake.proposals = append(r.intake.proposals, p); len(r.intake.proposals) == 1 {
-		r.host.events.push(r.scheduleProposals)
+		r.host.events.push(r.scheduleRound)
 	}
 	return nil
 }
@@ -108,10 +108,10 @@ func (r *replica) failProposals(proposals []proposal, err error) {
 	}
 }
 
-func (r *replica) scheduleProposals() {
-	if leadership := r.leadership.Load(); leadership != nil && !leadership.isProposing {
-		leadership.isProposing = true
-		r.host.loop.proposing = append(r.host.loop.proposing, r)
+func (r *replica) scheduleRound() {
+	if leadership := r.leadership.Load(); leadership != nil && !leadership.isScheduled {
+		leadership.isScheduled = true
+		r.host.loop.scheduled = append(r.host.loop.scheduled, r)
 	}
 }
 
@@ -122,7 +122,7 @@ func (r *replica) appendQueuedProposals() {
 	if leadership == nil {
 		return
 	}
-	leadership.isProposing = false
+	leadership.isScheduled = false
 	if r.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
@@ -179,9 +179,21 @@ func (r *replica) enqueueRead(callback func(error)) error {
 		return errQueueFull
 	}
 	if r.intake.reads = append(r.intake.reads, callback); len(r.intake.reads) == 1 {
-		r.host.events.push(r.requestReadIndex)
+		r.host.events.push(r.scheduleReads)
 	}
 	return nil
+}
+
+// scheduleReads lets the reads of a busy node share the frames of its next round.
+func (r *replica) scheduleReads() {
+	r.intake.mutex.Lock()
+	readCount := len(r.intake.reads)
+	r.intake.mutex.Unlock()
+	if readCount > 0 && r.host.pacer.GetPeriod() > 0 {
+		r.scheduleRound()
+	} else {
+		r.requestReadIndex()
+	}
 }
 
 // requestReadIndex starts a quorum round for the queued reads, unless one is in flight.
@@ -207,7 +219,7 @@ func (r *replica) advanceReads(states []raft.ReadState) {
 	if len(states) > 0 { // at most one request is in flight
 		leadership.confirmed = append(leadership.confirmed, confirmedReads{states[0].Index, leadership.unconfirmed})
 		leadership.unconfirmed = nil
-		r.requestReadIndex()
+		r.scheduleReads()
 	}
 	for len(leadership.confirmed) > 0 && leadership.confirmed[0].index <= r.dispatchedIndex {
 		callbacks := leadership.confirmed[0].callbacks

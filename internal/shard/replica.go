@@ -169,7 +169,7 @@ func (r *replica) tick() {
 	if leadership := r.leadership.Load(); leadership != nil {
 		r.lastContactTick = r.host.loop.tickCount
 		r.reconcile(leadership)
-		r.scheduleProposals() // they are held during a transfer, which may have timed out
+		r.scheduleRound() // they are held during a transfer, which may have timed out
 	}
 }
 
