@@ -52,8 +52,8 @@ func (g *testGroup) admitCommit(request *korvelv1.CommitRequest) (*group.Admissi
 	return g.admitter.AdmitCommit(g.epoch, handshake, nil, nil)
 }
 
-func (g *testGroup) loadEpoch() (epoch *group.Epoch, err error) {
-	err = group.ReadSnapshot(g.store, func(view *group.View) error {
+func (g *testGroup) loadEpoch(reader shard.Reader) (epoch *group.Epoch, err error) {
+	err = group.ReadSnapshot(reader, func(view *group.View) error {
 		stored, err := view.ReadEpoch(g.id, g.epoch.Public.Epoch())
 		if err == nil {
 			epoch, err = g.admitter.DecodeEpoch(stored)
@@ -105,7 +105,7 @@ func FuzzAdmission(f *testing.F) {
 			admission, err := branch.admitCommit(request)
 			if requireTypedError(nil, err); err == nil {
 				result := branch.applyAdmission(admission)
-				if _, err := branch.loadEpoch(); err != nil || result.Err != nil {
+				if _, err := branch.loadEpoch(branch.store); err != nil || result.Err != nil {
 					t.Fatalf("apply: %v, load: %v", result.Err, err)
 				}
 			}
@@ -122,7 +122,7 @@ func BenchmarkAdmitCommit(b *testing.B) {
 			b.Run(fmt.Sprintf("members=%d/cached=%t", memberCount, isCached), func(b *testing.B) {
 				for b.Loop() {
 					if !isCached {
-						g.epoch = grouptest.Must(g.loadEpoch())
+						g.epoch = grouptest.Must(g.loadEpoch(g.store))
 					}
 					b.ReportMetric(float64(len(grouptest.Must(g.admitCommit(request)).Command.Tree)), "tree-bytes")
 				}

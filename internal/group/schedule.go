@@ -242,7 +242,11 @@ func (s *Schedule) findWaiter(user string) *waiter {
 }
 
 func (s *Schedule) computeTerm(w *waiter, now time.Time) time.Duration {
-	return (baseTerm + termPerMember*time.Duration(s.memberCount)) << min(s.countTurns(w.Refresher, now), maxTermDoublings)
+	return computeReservationTerm(s.memberCount, s.countTurns(w.Refresher, now))
+}
+
+func computeReservationTerm(memberCount, earlierTurnCount int) time.Duration {
+	return (baseTerm + termPerMember*time.Duration(memberCount)) << min(earlierTurnCount, maxTermDoublings)
 }
 
 func (s *Schedule) countTurns(refresher Refresher, now time.Time) int {

@@ -30,6 +30,9 @@ type handshakeCall struct {
 	removals        []*grouppb.Removal
 	appliedSequence uint64
 
+	// ordinaryTurn is set once the request has waited in the group's CommitQueue.
+	ordinaryTurn *group.Turn
+
 	// The result of validating a commit or a proposal.
 	admission *group.Admission
 	proposal  *group.HeldProposal
@@ -88,6 +91,9 @@ func (c *call) submitCommit(request *korvelv1.CommitRequest) (*korvelv1.CommitRe
 			return refusal
 		})
 	}
+	if !errors.Is(err, group.ErrConflict) {
+		coordinator.queue.RemoveUser(c.caller.User)
+	}
 	if h.appliedSequence != 0 {
 		return &korvelv1.CommitResponse{Sequence: h.appliedSequence}, nil
 	}
@@ -100,7 +106,7 @@ func isRefusal(err error) bool {
 }
 
 func (c *handshakeCall) tryCommit() error {
-	if err := c.checkTurn(); err != nil {
+	if err := c.acquireTurn(); err != nil {
 		return err
 	}
 	var devices map[string][]*korvelv1.Device
@@ -120,6 +126,30 @@ func (c *handshakeCall) tryCommit() error {
 		group.DropRevokedLeavers(removal, devices[removal.User])
 	}
 	return c.appendCommit()
+}
+
+// acquireTurn holds an ordinary commit back during another user's turn. It then usually has lost
+// its epoch, which spares both its validation and a bar.
+func (c *handshakeCall) acquireTurn() error {
+	if err := c.checkTurn(); err != nil || !c.coordinator.queue.Excludes(c.caller.User, time.Now()) {
+		return err
+	}
+	if _, isRefresh := c.findRefresher(); isRefresh {
+		return nil
+	}
+	turn := c.awaitOrdinaryTurn()
+	if err := c.checkTurn(); err != nil || turn.ReservedFor > 0 {
+		return err
+	}
+	return group.ErrConflict
+}
+
+// awaitOrdinaryTurn waits only in its first call.
+func (c *handshakeCall) awaitOrdinaryTurn() group.Turn {
+	if c.ordinaryTurn == nil {
+		c.ordinaryTurn = new(c.coordinator.awaitOrdinaryTurn(c.ctx, c.caller.User, c.memberCount))
+	}
+	return *c.ordinaryTurn
 }
 
 func (c *handshakeCall) checkTurn() error {
@@ -252,6 +282,8 @@ func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, err
 			arrival.Proposal, arrival.IsCurrentCommit = c.proposal, c.handshake.IsCommit()
 		}
 		turn = c.coordinator.awaitTurn(c.ctx, arrival, c.memberCount)
+	} else if c.handshake.IsCommit() && c.member.State != korvelv1.Membership_REMOVED && !c.coordinator.schedule.Blocks(c.caller.User, time.Now()) {
+		turn = c.awaitOrdinaryTurn()
 	}
 	var missed *korvelv1.FetchResponse
 	turnEpoch := c.coordinator.epoch

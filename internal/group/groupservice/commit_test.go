@@ -11,7 +11,6 @@ import (
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouptest"
 	"korvel.example/korvel/internal/servicepb"
-	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -261,12 +260,7 @@ func TestRetentionBoundsStorage(t *testing.T) {
 		f.requireError(absent, &korvelv1.GetJoinRequest{}, korvelv1.Error_EXPIRED)
 		f.requireError(absent, absent.BuildMessage("old"), korvelv1.Error_EXPIRED)
 		time.Sleep(testRetention)
-		rowCount := 0
-		_ = f.cluster.Replica(groupShard).View(func(reader shard.Reader) error {
-			reader.Scan(nil, nil, func(_, _ []byte) bool { rowCount++; return true })
-			return nil
-		})
-		if rowCount > 8 {
+		if rowCount := len(f.listRows()); rowCount > 8 {
 			f.Fatalf("%d rows remain, expected the counters, the group, 2 members and at most 2 epochs with trees", rowCount)
 		}
 		f.cluster.ChangeLeader(groupShard)

@@ -21,9 +21,10 @@ const (
 type coordinator struct {
 	sync.Mutex
 	schedule group.Schedule
+	queue    group.CommitQueue
 	// epoch is the one that schedule refers to.
 	epoch uint64
-	// changed, if not nil, is closed once schedule.Version differs from version.
+	// changed, if not nil, is closed once getVersion differs from version.
 	changed chan struct{}
 	version uint64
 	// lockCount is the number of acquisitions of the lock.
@@ -50,8 +51,10 @@ func (c *coordinator) runUnlocked(task func() error) error {
 	return task()
 }
 
+func (c *coordinator) getVersion() uint64 { return c.schedule.Version + c.queue.Version }
+
 func (c *coordinator) wakeWaiters() {
-	if c.changed != nil && c.version != c.schedule.Version {
+	if c.changed != nil && c.version != c.getVersion() {
 		close(c.changed)
 		c.changed = nil
 	}
@@ -65,27 +68,43 @@ func (c *coordinator) observeEpoch(epoch uint64) {
 	}
 }
 
-// awaitTurn queues a refresh and waits for its turn, with the lock released meanwhile. After
-// maxWaitTime it returns the turn that brings the device back at the lowest cost.
+// awaitTurn queues a refresh and waits for its turn. After maxWaitTime it returns the turn that
+// brings the device back at the lowest cost.
 func (c *coordinator) awaitTurn(ctx context.Context, arrival group.Arrival, memberCount int) group.Turn {
-	start := time.Now()
-	if !c.schedule.Enter(arrival, memberCount, start) {
+	if !c.schedule.Enter(arrival, memberCount, time.Now()) {
 		return group.Turn{}
 	}
-	defer func() { c.schedule.Exit(arrival.User, time.Now()) }()
+	return c.pollTurn(ctx, &c.schedule, arrival.User, group.Turn{SubmitProposal: true})
+}
+
+// awaitOrdinaryTurn queues an ordinary commit and waits for its turn, for at most maxWaitTime.
+func (c *coordinator) awaitOrdinaryTurn(ctx context.Context, user string, memberCount int) group.Turn {
+	c.queue.Enter(user, memberCount, time.Now())
+	return c.pollTurn(ctx, &c.queue, user, group.Turn{})
+}
+
+type turnQueue interface {
+	Poll(user string, now time.Time) group.Turn
+	Exit(user string, now time.Time)
+}
+
+// pollTurn waits with the lock released, for a request that has entered queue.
+func (c *coordinator) pollTurn(ctx context.Context, queue turnQueue, user string, timeoutTurn group.Turn) group.Turn {
+	defer func() { queue.Exit(user, time.Now()) }()
+	start := time.Now()
 	for now := start; now.Sub(start) < maxWaitTime && ctx.Err() == nil; now = time.Now() {
-		turn := c.schedule.Poll(arrival.User, now)
+		turn := queue.Poll(user, now)
 		if turn.PollAt.IsZero() {
 			return turn
 		}
 		c.waitForChange(ctx, min(turn.PollAt.Sub(now), maxWaitTime-now.Sub(start)))
 	}
-	return group.Turn{SubmitProposal: true}
+	return timeoutTurn
 }
 
 func (c *coordinator) waitForChange(ctx context.Context, timeout time.Duration) {
 	if c.wakeWaiters(); c.changed == nil {
-		c.changed, c.version = make(chan struct{}), c.schedule.Version
+		c.changed, c.version = make(chan struct{}), c.getVersion()
 	}
 	changed := c.changed
 	c.Unlock()
@@ -128,7 +147,7 @@ func (s *coordinatorSet) lockGroup(id group.ID) (_ *coordinator, unlock func()) 
 }
 
 func isUnused(_ group.ID, c *coordinator) bool {
-	return c.referenceCount == 0 && c.schedule.IsIdle(time.Now())
+	return c.referenceCount == 0 && c.schedule.IsIdle(time.Now()) && c.queue.IsIdle(time.Now())
 }
 
 func (s *coordinatorSet) runCleanup(ctx context.Context) {

@@ -1,6 +1,7 @@
 package groupservice
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -260,4 +261,13 @@ func (f *fixture) addMembers(committer *grouptest.Member, joiners ...*grouptest.
 func (f *fixture) getGroupInfo(member *grouptest.Member) *korvelv1.GetGroupInfoResponse {
 	f.Helper()
 	return f.requireSuccess(member, &korvelv1.GetGroupInfoRequest{}).GetGroupInfo()
+}
+
+// listRows returns the values of all rows of the group shard.
+func (f *fixture) listRows() (values [][]byte) {
+	_ = f.cluster.Replica(groupShard).View(func(reader shard.Reader) error {
+		reader.Scan(nil, nil, func(_, value []byte) bool { values = append(values, bytes.Clone(value)); return true })
+		return nil
+	})
+	return values
 }

@@ -151,3 +151,68 @@ func TestOverloadIsShedAndDoesNotDelayARefresh(t *testing.T) {
 		}
 	})
 }
+
+// commitUntilAccepted retries an ordinary commit without backoff and returns the number of attempts.
+func (f *fixture) commitUntilAccepted(member *grouptest.Member, roundTrip time.Duration) (attemptCount int) {
+	for attemptCount = 1; ; attemptCount++ {
+		f.syncMembers(member)
+		request := member.BuildCommit(nil)
+		time.Sleep(roundTrip)
+		if response := f.submitRequest(member, request); response.GetCommit().GetConflict() == nil {
+			if response.GetError() != nil {
+				f.Errorf("commit of %s: %v", member.User, response)
+			}
+			return attemptCount
+		}
+	}
+}
+
+func TestBusyGroupDoesNotStarveAnOrdinaryCommit(t *testing.T) {
+	runWithGroup(t, 4, func(f *fixture) {
+		const busyDuration = 10 * time.Second
+		var committers sync.WaitGroup
+		defer committers.Wait()
+		start := time.Now()
+		for index, member := range f.members[1:] {
+			committers.Go(func() {
+				for time.Since(start) < busyDuration {
+					f.commitUntilAccepted(member, time.Duration(60+index)*time.Millisecond)
+				}
+			})
+		}
+		if attemptCount := f.commitUntilAccepted(f.members[0], 700*time.Millisecond); attemptCount > 4 {
+			f.Errorf("the slow member needed %d attempts, expected at most 4", attemptCount)
+		}
+	})
+}
+
+func TestLosersRetryOneAtATime(t *testing.T) {
+	runWithGroup(t, 20, func(f *fixture) {
+		var committers sync.WaitGroup
+		defer committers.Wait()
+		for index, member := range f.members {
+			committers.Go(func() {
+				if attemptCount := f.commitUntilAccepted(member, time.Duration(30+index)*time.Millisecond); attemptCount > 2 {
+					f.Errorf("%s needed %d attempts, expected at most 2", member.User, attemptCount)
+				}
+			})
+		}
+	})
+}
+
+func TestUnusedTurnExpiresAndNeverDelaysARefresh(t *testing.T) {
+	runWithGroup(t, 3, func(f *fixture) {
+		idle, ordinary, refresher := f.members[0], f.members[1], f.members[2]
+		lostCommit := idle.BuildCommit(nil)
+		f.commitProposals(ordinary)
+		f.submitRequest(idle, lostCommit)
+		reservedMs, start := f.submitRequest(idle, lostCommit).GetCommit().GetConflict().GetReservedMs(), time.Now()
+		refresher.IssueCredential(1)
+		if f.commitProposals(refresher); time.Since(start) > 0 {
+			f.Fatalf("the refresh waited for %v of virtual time", time.Since(start))
+		}
+		if f.commitProposals(ordinary); reservedMs == 0 || roundUpMilliseconds(time.Since(start)) != reservedMs {
+			f.Fatalf("the ordinary commit waited for %v, expected the turn of %d ms", time.Since(start), reservedMs)
+		}
+	})
+}
