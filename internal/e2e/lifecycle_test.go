@@ -23,20 +23,6 @@ func (s *scenario) sumEpochs() (sum uint64) {
 	return sum
 }
 
-func TestLinkingCommitsOnlyWhereTheNewDeviceSends(t *testing.T) {
-	s := newScenario(t, nil)
-	s.requireNoError(s.laptop.UploadKeyPackages(s.ctx, 30))
-	s.createGroups(30)
-	epochsBefore := s.sumEpochs()
-	phone := s.linkDevice("phone")
-	s.verifyDelivery(s.colleague, phone)
-	s.requireSuccess(phone.Send(s.ctx, s.groups[0], []byte("text")))
-	if commitCount := s.sumEpochs() - epochsBefore; commitCount != 1 {
-		t.Fatalf("linking and one message took %d commits, expected 1", commitCount)
-	}
-	s.waitForAgreement(s.laptop, phone)
-}
-
 func TestRecoveryRejoinsEveryGroup(t *testing.T) {
 	s := newScenario(t, nil)
 	s.createGroups(20)

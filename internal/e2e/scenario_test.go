@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -130,9 +131,17 @@ func (s *scenario) linkDevice(name string, options ...option) *fixture.Device {
 func (s *scenario) openDevice(name string, state store.Store, options ...option) *fixture.Device {
 	s.t.Helper()
 	return s.startDevice(func(_ context.Context, config device.Config) (*device.Device, error) {
-		config.Store = state
 		return device.Open(config)
-	}, s.user, name, options)
+	}, s.user, name, append(options, func(config *device.Config) { config.Store = state }))
+}
+
+// closeWhenCurrent closes d once it has applied every group's log.
+func (s *scenario) closeWhenCurrent(d *fixture.Device) {
+	s.t.Helper()
+	for _, group := range s.groups {
+		s.requireNoError(d.SyncGroup(s.ctx, group))
+	}
+	s.requireNoError(d.Close())
 }
 
 func (s *scenario) copyStore(source *fixture.Device) store.Store {
@@ -160,6 +169,14 @@ func (s *scenario) createGroups(count int, otherUsers ...string) {
 		return s.laptop.SyncGroup(ctx, s.groups[index])
 	}))
 	s.requireNoError(s.laptop.Sync(s.ctx))
+}
+
+// addGroups is createGroups, but keeps the earlier groups.
+func (s *scenario) addGroups(count int) {
+	s.t.Helper()
+	earlier := s.groups
+	s.createGroups(count)
+	s.groups = slices.Concat(earlier, s.groups)
 }
 
 func (s *scenario) updateLeaves(committer *fixture.Device, commitsPerGroup int) {
