@@ -11,22 +11,6 @@ import (
 	"filippo.io/edwards25519/field"
 )
 
-// A packed point has (X, Y, Z, T) in its first four lanes, and a packed addend
-// has (X + Y, X - Y, 2*Z, 2*d*T). Their kernels need IFMA.
-
-// doublePackedPoint doubles point count times. count must be positive.
-//
-//go:noescape
-func doublePackedPoint(point *vector, count int)
-
-//go:noescape
-func addPackedPoint(point, addend *vector)
-
-// preparePackedAddend takes the factors (1, 1, 2, 2*d).
-//
-//go:noescape
-func preparePackedAddend(addend, point, factors *vector)
-
 // Sliding window sizes in bits for verification.
 const (
 	keyWindowBits  = 4
@@ -42,9 +26,7 @@ var loadBaseMultiples = sync.OnceValue(func() []vector {
 // computeOddMultiples sets addends[i] to the packed addend of (2*i + 1) * point.
 func computeOddMultiples(addends []vector, point *edwards25519.Point) {
 	multiple, factors := vector{}, vector{{1, 1, 2}}
-	for limb := range factors {
-		factors[limb][3] = twiceD[limb][3]
-	}
+	factors.setLimbs(3, twiceD.getLimbs(3))
 	x, y, z, t := point.ExtendedCoordinates()
 	for lane, coordinate := range [...]*field.Element{x, y, z, t} {
 		multiple.setLane(lane, coordinate.Bytes())
@@ -76,23 +58,24 @@ func computeOddDigits(scalar *edwards25519.Scalar, width int) (digits [8 * Size]
 // encodeLinearCombination returns the encoding of a*point + b*B. Its duration
 // depends on its arguments, which must be public.
 func encodeLinearCombination(a *edwards25519.Scalar, point *edwards25519.Point, b *edwards25519.Scalar) [Size]byte {
-	var pointMultiples [1 << (keyWindowBits - 1)]vector
+	pointMultiples := new(aligned[[1 << (keyWindowBits - 1)]vector]).getValue()
 	computeOddMultiples(pointMultiples[:], point)
 	baseMultiples := loadBaseMultiples()
 	pointDigits, baseDigits := computeOddDigits(a, keyWindowBits), computeOddDigits(b, baseWindowBits)
-	sum, previousPosition := vector{{0, 1, 1, 0}}, len(pointDigits)
+	sum, previousPosition := new(aligned[vector]).getValue(), len(pointDigits)
+	*sum = vector{{0, 1, 1, 0}}
 	for position, pointDigit := range slices.Backward(pointDigits[:]) {
 		baseDigit := baseDigits[position]
 		if pointDigit|baseDigit == 0 && position > 0 {
 			continue
 		}
-		doublePackedPoint(&sum, previousPosition-position)
+		doublePackedPoint(sum, previousPosition-position)
 		previousPosition = position
 		if pointDigit != 0 {
-			addPackedPoint(&sum, &pointMultiples[pointDigit/2])
+			addPackedPoint(sum, &pointMultiples[pointDigit/2])
 		}
 		if baseDigit != 0 {
-			addPackedPoint(&sum, &baseMultiples[baseDigit/2])
+			addPackedPoint(sum, &baseMultiples[baseDigit/2])
 		}
 	}
 	return encodePoint(sum.getLane(0), sum.getLane(1), sum.getLane(2))
@@ -145,9 +128,6 @@ func (vectorised) sign(seed, public, message []byte) []byte {
 // verify makes the checks of crypto/ed25519: S is canonical, the public key need
 // not be, and R equals the encoding of S*B - k*A, without the cofactor.
 func (vectorised) verify(public, message, signature []byte) bool {
-	if !hasIFMA {
-		return portable{}.verify(public, message, signature)
-	}
 	if len(signature) != 2*Size {
 		return false
 	}

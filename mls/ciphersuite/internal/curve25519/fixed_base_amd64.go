@@ -24,17 +24,13 @@ type pointVector struct{ x, y, z, t vector }
 type addendVector [3]vector
 
 // tableWindow holds the addends of digit * 16^window * B, indexed by
-// coordinate, limb and digit.
+// coordinate, limb and digit. Without IFMA, each half of a limb takes 32 bits.
 type tableWindow [3][limbCount][digitCount]uint64
 
 // twiceD holds 2*d = -2 * 121665 / 121666 in every lane.
-var twiceD = func() (v vector) {
+var twiceD = func() vector {
 	d := new(field.Element).One()
-	d.Negate(d.Mult32(d.Invert(d.Mult32(d, 121666)), 2*121665))
-	for lane := range maxLaneCount {
-		v.setLane(lane, d.Bytes())
-	}
-	return v
+	return newUniformVector(d.Negate(d.Mult32(d.Invert(d.Mult32(d, 121666)), 2*121665)))
 }()
 
 // pointTable holds the multiples of one point in 120 KiB.
@@ -78,7 +74,9 @@ func (w *tableWindow) storePoints(firstDigit int, points []edwards25519.Point, i
 	for coordinate, term := range p.computeAddend() {
 		multiplyVectors(&term, &term, &inverse)
 		for limb := range term {
-			copy(w[coordinate][limb][firstDigit:], term[limb][:laneCount])
+			for i, half := range term[limb] {
+				w[coordinate][limb][firstDigit+i%laneCount] |= half << (i / laneCount * 32)
+			}
 		}
 	}
 }
@@ -101,18 +99,18 @@ func multiplyBase(scalars [][Size]byte) pointVector {
 			digits[(2*i+1)*lanesPerWindow+lane] = value / digitCount
 		}
 	}
-	sum := pointVector{y: ones, z: ones}
-	var addend addendVector
+	sum, addend := new(aligned[pointVector]).getValue(), new(aligned[addendVector]).getValue()
+	sum.y, sum.z = ones, ones
 	for window := 0; window < windowCount; window += laneCount / lanesPerWindow {
-		selectAddends(&addend, table[window:], digits[window*lanesPerWindow:], lanesPerWindow)
-		addPoints(&sum, &addend)
+		selectAddends(addend, table[window:], digits[window*lanesPerWindow:], lanesPerWindow)
+		addPoints(sum, addend)
 	}
 	for distance := laneCount / 2; distance >= lanesPerWindow; distance /= 2 {
 		upper := pointVector{sum.x.shiftLanes(distance), sum.y.shiftLanes(distance), sum.z.shiftLanes(distance), sum.t.shiftLanes(distance)}
 		// The general addition differs from the affine one only in D = 2 * Z1 * Z2.
-		addend = upper.computeAddend()
+		*addend = upper.computeAddend()
 		multiplyVectors(&sum.z, &sum.z, &upper.z)
-		addPoints(&sum, &addend)
+		addPoints(sum, addend)
 	}
-	return sum
+	return *sum
 }

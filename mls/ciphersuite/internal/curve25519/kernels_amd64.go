@@ -10,13 +10,17 @@ type vectorised struct{}
 var (
 	hasIFMA = cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512F && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512DQ
 	// laneCount is the number of lanes of a vector that the kernels compute.
-	laneCount = avx2LaneCount
+	laneCount = selectLaneCount()
 )
 
-func init() {
+func selectLaneCount() int {
 	if hasIFMA {
-		laneCount = maxLaneCount
+		return maxLaneCount
 	}
+	return avx2LaneCount
+}
+
+func init() {
 	if cpu.X86.HasAVX2 {
 		selected = vectorised{}
 	}
@@ -30,15 +34,6 @@ func multiplyVectors(product, x, y *vector) {
 		multiplyVectorsIFMA(product, x, y)
 	} else {
 		multiplyVectorsAVX2(product, x, y)
-	}
-}
-
-// squareVector squares x count times. count must be positive.
-func squareVector(power, x *vector, count int) {
-	if hasIFMA {
-		squareVectorIFMA(power, x, count)
-	} else {
-		squareVectorAVX2(power, x, count)
 	}
 }
 
@@ -59,6 +54,7 @@ func runLadders(state *ladderState, swaps *[4][maxLaneCount]uint64) {
 	}
 }
 
+// addPoints may overwrite addend.
 func addPoints(sum *pointVector, addend *addendVector) {
 	if hasIFMA {
 		addPointsIFMA(sum, addend)
@@ -77,11 +73,37 @@ func selectAddends(addend *addendVector, windows []tableWindow, digits []byte, l
 	}
 }
 
-//go:noescape
-func multiplyVectorsIFMA(product, x, y *vector)
+// A packed point has (X, Y, Z, T) in its first four lanes, and a packed addend
+// has (X + Y, X - Y, 2*Z, 2*d*T).
+
+// doublePackedPoint doubles point count times. count must be positive.
+func doublePackedPoint(point *vector, count int) {
+	if hasIFMA {
+		doublePackedPointIFMA(point, count)
+	} else {
+		doublePackedPointAVX2(point, count)
+	}
+}
+
+func addPackedPoint(point, addend *vector) {
+	if hasIFMA {
+		addPackedPointIFMA(point, addend)
+	} else {
+		addPackedPointAVX2(point, addend)
+	}
+}
+
+// preparePackedAddend takes the factors (1, 1, 2, 2*d).
+func preparePackedAddend(addend, point, factors *vector) {
+	if hasIFMA {
+		preparePackedAddendIFMA(addend, point, factors)
+	} else {
+		preparePackedAddendAVX2(addend, point, factors)
+	}
+}
 
 //go:noescape
-func squareVectorIFMA(power, x *vector, count int)
+func multiplyVectorsIFMA(product, x, y *vector)
 
 //go:noescape
 func addAndSubtractVectorsIFMA(sum, difference, x, y *vector)
@@ -94,3 +116,12 @@ func addPointsIFMA(sum *pointVector, addend *addendVector)
 
 //go:noescape
 func selectAddendsIFMA(addend *addendVector, windows []tableWindow, digits []byte, lanesPerWindow int)
+
+//go:noescape
+func doublePackedPointIFMA(point *vector, count int)
+
+//go:noescape
+func addPackedPointIFMA(point, addend *vector)
+
+//go:noescape
+func preparePackedAddendIFMA(addend, point, factors *vector)

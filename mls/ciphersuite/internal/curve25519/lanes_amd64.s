@@ -34,24 +34,6 @@ TEXT ·multiplyVectorsIFMA(SB), NOSPLIT, $0-24
 	VZEROUPPER
 	RET
 
-// func squareVectorIFMA(power, x *vector, count int)
-TEXT ·squareVectorIFMA(SB), NOSPLIT, $0-24
-	MOVQ power+0(FP), DI
-	MOVQ x+8(FP), SI
-	MOVQ count+16(FP), CX
-	LOAD_CONSTANTS
-	LOAD(A, SI, 0)
-
-loop:
-	SQUARE(B, A)
-	CARRY(B)
-	APPLY(A, B, VPORQ, B)
-	DECQ CX
-	JNZ  loop
-	STORE(DI, 0, A)
-	VZEROUPPER
-	RET
-
 // func addAndSubtractVectorsIFMA(sum, difference, x, y *vector)
 TEXT ·addAndSubtractVectorsIFMA(SB), NOSPLIT, $0-32
 	MOVQ sum+0(FP), DI

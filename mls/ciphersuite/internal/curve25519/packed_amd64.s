@@ -101,8 +101,8 @@ loop:
 
 // The Edwards kernels use the names of RFC 8032 section 5.1.4.
 //
-// func doublePackedPoint(point *vector, count int)
-TEXT ·doublePackedPoint(SB), NOSPLIT, $0-16
+// func doublePackedPointIFMA(point *vector, count int)
+TEXT ·doublePackedPointIFMA(SB), NOSPLIT, $0-16
 	MOVQ point+0(FP), DI
 	MOVQ count+8(FP), CX
 	LOAD_CONSTANTS
@@ -148,8 +148,8 @@ loop:
 	LOAD(B, SI, 0); \
 	MULTIPLY(C, A, B)
 
-// func preparePackedAddend(addend, point, factors *vector)
-TEXT ·preparePackedAddend(SB), NOSPLIT, $0-24
+// func preparePackedAddendIFMA(addend, point, factors *vector)
+TEXT ·preparePackedAddendIFMA(SB), NOSPLIT, $0-24
 	MOVQ addend+0(FP), DX
 	MOVQ point+8(FP), DI
 	MOVQ factors+16(FP), SI
@@ -159,8 +159,8 @@ TEXT ·preparePackedAddend(SB), NOSPLIT, $0-24
 	VZEROUPPER
 	RET
 
-// func addPackedPoint(point, addend *vector)
-TEXT ·addPackedPoint(SB), NOSPLIT, $0-16
+// func addPackedPointIFMA(point, addend *vector)
+TEXT ·addPackedPointIFMA(SB), NOSPLIT, $0-16
 	MOVQ point+0(FP), DI
 	MOVQ addend+8(FP), SI
 	MULTIPLY_POINT_TERMS // (B, A, D, C)

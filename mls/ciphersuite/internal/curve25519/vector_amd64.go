@@ -4,23 +4,66 @@ package curve25519
 
 import (
 	"encoding/binary"
+	"unsafe"
 
 	"filippo.io/edwards25519/field"
 )
 
 const (
-	maxLaneCount = 8
-	limbCount    = 5
-	limbBits     = 51
-	limbMask     = 1<<limbBits - 1
+	maxLaneCount  = 8
+	limbCount     = 5
+	limbBits      = 51
+	lowerHalfBits = 26
+	limbMask      = 1<<limbBits - 1
 )
 
 // vector holds one field element in each lane, indexed by limb and then by lane.
-// Every kernel takes and returns carried limbs (see field_amd64.h), and permits
-// its result to alias an argument.
+// Without IFMA there are four lanes, and index lane + 4 holds the upper half of the
+// limb. field_amd64.h and avx2_amd64.s state the bounds. Every kernel permits its
+// result to alias an argument.
 type vector [limbCount][maxLaneCount]uint64
 
-var ones = vector{{1, 1, 1, 1, 1, 1, 1, 1}}
+// aligned is the memory for a T that starts at a cache line. Go aligns variables to
+// 8 bytes only, and a vector access that crosses a line costs twice as much.
+type aligned[T any] struct {
+	_ T
+	_ [cacheLineSize]byte
+}
+
+const cacheLineSize = 64
+
+// getValue requires T to contain no pointer.
+func (a *aligned[T]) getValue() *T {
+	return (*T)(unsafe.Add(unsafe.Pointer(a), -uintptr(unsafe.Pointer(a))%cacheLineSize))
+}
+
+var ones = newUniformVector(new(field.Element).One())
+
+func newUniformVector(element *field.Element) (v vector) {
+	for lane := range laneCount {
+		v.setLane(lane, element.Bytes())
+	}
+	return v
+}
+
+func (v *vector) setLimbs(lane int, limbs [limbCount]uint64) {
+	for i, limb := range limbs {
+		if hasIFMA {
+			v[i][lane] = limb
+		} else {
+			v[i][lane], v[i][lane+avx2LaneCount] = limb&(1<<lowerHalfBits-1), limb>>lowerHalfBits
+		}
+	}
+}
+
+func (v *vector) getLimbs(lane int) (limbs [limbCount]uint64) {
+	for i := range limbs {
+		if limbs[i] = v[i][lane]; !hasIFMA {
+			limbs[i] += v[i][lane+avx2LaneCount] << lowerHalfBits
+		}
+	}
+	return limbs
+}
 
 func decodeWords(encoded []byte) (words [4]uint64) {
 	for i := range words {
@@ -32,15 +75,17 @@ func decodeWords(encoded []byte) (words [4]uint64) {
 // setLane stores the low 255 bits of a little-endian integer.
 func (v *vector) setLane(lane int, encoded []byte) {
 	words := decodeWords(encoded)
-	v[0][lane] = words[0] & limbMask
-	v[1][lane] = (words[0]>>51 | words[1]<<13) & limbMask
-	v[2][lane] = (words[1]>>38 | words[2]<<26) & limbMask
-	v[3][lane] = (words[2]>>25 | words[3]<<39) & limbMask
-	v[4][lane] = words[3] >> 12 & limbMask
+	v.setLimbs(lane, [...]uint64{
+		words[0] & limbMask,
+		(words[0]>>51 | words[1]<<13) & limbMask,
+		(words[1]>>38 | words[2]<<26) & limbMask,
+		(words[2]>>25 | words[3]<<39) & limbMask,
+		words[3] >> 12 & limbMask,
+	})
 }
 
 func (v *vector) getLane(lane int) (element field.Element) {
-	limbs := [limbCount]uint64{v[0][lane], v[1][lane], v[2][lane], v[3][lane], v[4][lane]}
+	limbs := v.getLimbs(lane)
 	// The second pass carries out of the top limb only if all limbs become small,
 	// so afterwards every limb is below 2^51.
 	for range 2 {
@@ -98,7 +143,8 @@ func encodeQuotients(out [][]byte, fractions []fraction) {
 	}
 }
 
-// shiftLanes returns the vector whose lane i is lane i + distance of v.
+// shiftLanes returns the vector whose lane i is lane i + distance of v. The last
+// distance lanes are unspecified.
 func (v *vector) shiftLanes(distance int) (shifted vector) {
 	for limb := range v {
 		copy(shifted[limb][:], v[limb][distance:])
