@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +22,7 @@ var ErrClosed = errors.New("transport: closed")
 type Config struct {
 	// Addresses are the host:port addresses of the nodes.
 	Addresses []string
-	// PreferredAddress is tried first if it is among Addresses. Otherwise the first is chosen at random.
+	// PreferredAddress is tried first if it is among Addresses. The others are tried in a random order.
 	PreferredAddress string
 	// TLS verifies the nodes. Nil uses the system's roots.
 	TLS *tls.Config
@@ -50,10 +49,11 @@ type Attempt struct {
 
 // Client is a self-repairing connection to the service. It is safe for concurrent use.
 type Client struct {
-	config  Config
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	stopped chan struct{}
+	config        Config
+	ctx           context.Context
+	cancel        context.CancelCauseFunc
+	stopped       chan struct{}
+	sessionOpened chan struct{}
 
 	mutex         sync.RWMutex
 	current       *connection
@@ -65,14 +65,12 @@ type Client struct {
 
 // Dial returns a Client that connects in the background.
 func Dial(config Config) *Client {
-	if config.DialContext == nil {
-		config.DialContext = (&net.Dialer{}).DialContext
-	}
 	c := &Client{
-		config:   config,
-		stopped:  make(chan struct{}),
-		changed:  make(chan struct{}),
-		sessions: map[uint32]*Session{},
+		config:        config,
+		stopped:       make(chan struct{}),
+		sessionOpened: make(chan struct{}, 1),
+		changed:       make(chan struct{}),
+		sessions:      map[uint32]*Session{},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	if len(config.Addresses) == 0 {
@@ -99,34 +97,47 @@ func (c *Client) Reconnect() {
 
 func (c *Client) maintainConnection() {
 	defer close(c.stopped)
-	addresses := c.config.Addresses
-	readTimeout := minReadTimeout
-	failureCount := 0
-	index := slices.Index(addresses, c.config.PreferredAddress)
-	if index < 0 {
-		index = rand.IntN(1 << 20)
-	}
-	for ; c.ctx.Err() == nil; index++ {
-		address := addresses[index%len(addresses)]
-		conn, err := dialConnection(c.ctx, c.config, address, readTimeout)
+	nodes, readTimeout := newDialer(c.config), minReadTimeout
+	failureCount, isolatedCount := 0, 0
+	for ; c.ctx.Err() == nil; c.waitForSession() {
+		conn := newConnection(c.ctx)
+		// If several nodes in a row are isolated, the whole cluster is unavailable.
+		conn.leavesIsolatedNode = isolatedCount < min(len(nodes.addresses)-1, maxIsolatedCount)
+		err := conn.open(c.config, nodes, readTimeout)
+		start := time.Now()
 		if err == nil {
-			start := time.Now()
 			c.setConnection(conn, nil)
 			err = conn.run(c.dispatchPushes, readTimeout)
-			if time.Since(start) > time.Second {
-				failureCount = 0
-			}
-			if time.Since(start) > 2*maxReadTimeout {
-				readTimeout = minReadTimeout
-			}
+		}
+		if time.Since(start) > time.Second {
+			failureCount, isolatedCount = 0, 0
+		}
+		if time.Since(start) > 2*maxReadTimeout {
+			readTimeout = minReadTimeout
 		}
 		if errors.Is(err, errReadTimeout) {
 			// The cause may be a slow link instead of a failed node.
 			readTimeout = min(readTimeout*3/2, maxReadTimeout)
+		} else if errors.Is(err, errNodeIsolated) {
+			isolatedCount++
 		}
-		c.setConnection(nil, fmt.Errorf("node %s: %w", address, err))
-		if failureCount++; failureCount >= len(addresses) {
-			sleep(c.ctx, computeBackoff(failureCount/len(addresses)))
+		c.setConnection(nil, fmt.Errorf("node %s: %w", conn.address, err))
+		if failureCount++; failureCount >= len(nodes.addresses) {
+			sleep(c.ctx, computeBackoff(failureCount/len(nodes.addresses)))
+		}
+	}
+}
+
+// waitForSession keeps an unused Client from reconnecting, because a node ends a connection that
+// opens no session.
+func (c *Client) waitForSession() {
+	c.mutex.RLock()
+	isUnused := len(c.sessions) == 0
+	c.mutex.RUnlock()
+	if isUnused {
+		select {
+		case <-c.sessionOpened:
+		case <-c.ctx.Done():
 		}
 	}
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"time"
 
@@ -24,6 +25,8 @@ type connection struct {
 	health  health
 	wake    chan struct{}
 
+	leavesIsolatedNode bool
+
 	mutex         sync.Mutex
 	lastRequestID uint64
 	pending       map[uint64]chan *korvelv1.Response
@@ -31,28 +34,37 @@ type connection struct {
 	normalQueue   []*korvelv1.Request
 }
 
-// dialConnection connects to address and reads the node's Hello within timeout.
-func dialConnection(ctx context.Context, config Config, address string, timeout time.Duration) (*connection, error) {
-	c := &connection{address: address, wake: make(chan struct{}, 1), pending: map[uint64]chan *korvelv1.Response{}}
+func newConnection(ctx context.Context) *connection {
+	c := &connection{wake: make(chan struct{}, 1), pending: map[uint64]chan *korvelv1.Response{}}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
-	timer := time.AfterFunc(timeout, func() { c.cancel(errReadTimeout) })
-	defer timer.Stop()
-	if err := c.openStream(config); err != nil {
-		c.cancel(err)
-		return nil, context.Cause(c.ctx)
-	}
-	return c, nil
+	return c
 }
 
-func (c *connection) openStream(config Config) (err error) {
+// open connects to the next of nodes and reads its Hello within timeout.
+func (c *connection) open(config Config, nodes *dialer, timeout time.Duration) error {
+	timer := time.AfterFunc(timeout, func() { c.cancel(errReadTimeout) })
+	defer timer.Stop()
+	dialed := nodes.dialNextNode(c.ctx)
+	err := dialed.err
+	if c.address = dialed.address; err == nil {
+		context.AfterFunc(c.ctx, func() { _ = dialed.socket.Close() })
+		err = c.openStream(config, monitoredSocket{dialed.socket, &c.health})
+	}
+	if err != nil {
+		c.cancel(err)
+	}
+	return context.Cause(c.ctx)
+}
+
+func (c *connection) openStream(config Config, socket net.Conn) (err error) {
 	open := c.openWebSocketStream
 	if config.UseGRPC {
 		open = c.openGRPCStream
 	}
-	if c.stream, err = open(config); err != nil {
+	if c.stream, err = open(config, socket); err != nil {
 		return err
 	}
-	frame, err := c.stream.Recv()
+	frame, err := c.receiveFrame()
 	if err != nil {
 		return err
 	}
@@ -62,12 +74,20 @@ func (c *connection) openStream(config Config) (err error) {
 	return nil
 }
 
+func (c *connection) receiveFrame() (*korvelv1.ServerFrame, error) {
+	frame, err := c.stream.Recv()
+	if err == nil && frame.Isolation != nil && c.leavesIsolatedNode {
+		return nil, errNodeIsolated
+	}
+	return frame, err
+}
+
 // run serves the connection until it fails, and returns the cause.
 func (c *connection) run(dispatchPushes func(*korvelv1.ServerFrame), readTimeout time.Duration) error {
 	go c.writeFrames()
 	go c.monitorHealth(readTimeout)
 	for {
-		frame, err := c.stream.Recv()
+		frame, err := c.receiveFrame()
 		if err != nil {
 			c.cancel(err)
 			return context.Cause(c.ctx)
@@ -101,11 +121,16 @@ func (c *connection) enqueue(request *korvelv1.Request, hasPriority bool) <-chan
 		c.normalQueue = append(c.normalQueue, request)
 	}
 	c.mutex.Unlock()
+	sendSignal(c.wake)
+	return reply
+}
+
+// sendSignal does nothing if signals is full.
+func sendSignal(signals chan<- struct{}) {
 	select {
-	case c.wake <- struct{}{}:
+	case signals <- struct{}{}:
 	default:
 	}
-	return reply
 }
 
 // waitForResponse returns the response on reply, or OUTCOME_UNKNOWN if ctx or the connection ends.

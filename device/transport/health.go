@@ -19,10 +19,13 @@ const (
 	maxReadTimeout = 15 * time.Second
 	// unavailableTimeout is how long a node may refuse requests while it serves none.
 	unavailableTimeout = 2 * time.Second
+	// maxIsolatedCount is how many isolated nodes in a row a client leaves.
+	maxIsolatedCount = 5
 )
 
 var (
 	errReadTimeout     = errors.New("read timeout")
+	errNodeIsolated    = errors.New("the node reaches no shard")
 	errNodeUnavailable = errors.New("the node answers every request as unavailable")
 )
 

@@ -48,6 +48,8 @@ func (c *Client) OpenSession(user string, key ed25519.PrivateKey, handler Handle
 	c.sessions[s.id] = s
 	if c.current != nil {
 		s.authenticate(c.current, 0)
+	} else {
+		sendSignal(c.sessionOpened)
 	}
 	return s
 }

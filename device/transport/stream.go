@@ -20,23 +20,13 @@ type frameStream interface {
 	Recv() (*korvelv1.ServerFrame, error)
 }
 
-// dialSocket returns a monitored socket that is closed when the connection ends.
-func (c *connection) dialSocket(ctx context.Context, config Config) (net.Conn, error) {
-	socket, err := config.DialContext(ctx, "tcp", c.address)
-	if err != nil {
-		return nil, err
-	}
-	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
-	return monitoredSocket{socket, &c.health}, nil
-}
-
-func (c *connection) openGRPCStream(config Config) (frameStream, error) {
+func (c *connection) openGRPCStream(config Config, raw net.Conn) (frameStream, error) {
 	channel, err := grpc.NewClient("passthrough:///"+c.address,
 		grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithDisableRetry(),
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return c.dialSocket(ctx, config) }))
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return raw, nil }))
 	if err != nil {
 		return nil, err
 	}
@@ -47,10 +37,10 @@ func (c *connection) openGRPCStream(config Config) (frameStream, error) {
 
 var writeBufferPool sync.Pool
 
-func (c *connection) openWebSocketStream(config Config) (frameStream, error) {
+func (c *connection) openWebSocketStream(config Config, raw net.Conn) (frameStream, error) {
 	dialer := websocket.Dialer{
 		TLSClientConfig: config.TLS, WriteBufferSize: 2 * targetFrameBytes, WriteBufferPool: &writeBufferPool,
-		NetDialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dialSocket(ctx, config) },
+		NetDialContext: func(context.Context, string, string) (net.Conn, error) { return raw, nil },
 	}
 	socket, _, err := dialer.DialContext(c.ctx, "wss://"+c.address+korvelv1.WebSocketPath, nil)
 	if err != nil {

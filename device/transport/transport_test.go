@@ -21,11 +21,12 @@ import (
 type fakeNode struct {
 	korvelv1.UnimplementedDeliveryServer
 	handleSend func(*korvelv1.SendRequest) korvelv1.Error_Code
+	isolation  *korvelv1.Isolation
 }
 
 func (n fakeNode) Exchange(stream korvelv1.Delivery_ExchangeServer) error {
 	challenge, isAuthenticated := []byte("challenge"), false
-	reply := &korvelv1.ServerFrame{Hello: &korvelv1.Hello{Challenge: challenge}}
+	reply := &korvelv1.ServerFrame{Hello: &korvelv1.Hello{Challenge: challenge}, Isolation: n.isolation}
 	for stream.Send(reply) == nil {
 		frame, err := stream.Recv()
 		if err != nil {
@@ -59,6 +60,14 @@ func dialFakeNode(t *testing.T, handleSend func(*korvelv1.SendRequest) korvelv1.
 }
 
 func dialObservedFakeNode(t *testing.T, handleSend func(*korvelv1.SendRequest) korvelv1.Error_Code, observe func(Attempt)) *Client {
+	config := startFakeNode(t, fakeNode{handleSend: handleSend})
+	config.Observe = observe
+	client := Dial(config)
+	t.Cleanup(client.Close)
+	return client
+}
+
+func startFakeNode(t *testing.T, node fakeNode) Config {
 	certificates := httptest.NewTLSServer(nil)
 	t.Cleanup(certificates.Close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -66,12 +75,10 @@ func dialObservedFakeNode(t *testing.T, handleSend func(*korvelv1.SendRequest) k
 		t.Fatal(err)
 	}
 	server := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(&certificates.TLS.Certificates[0])))
-	korvelv1.RegisterDeliveryServer(server, fakeNode{handleSend: handleSend})
+	korvelv1.RegisterDeliveryServer(server, node)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	client := Dial(Config{Addresses: []string{listener.Addr().String()}, TLS: certificates.Client().Transport.(*http.Transport).TLSClientConfig, Observe: observe, UseGRPC: true})
-	t.Cleanup(client.Close)
-	return client
+	return Config{Addresses: []string{listener.Addr().String()}, TLS: certificates.Client().Transport.(*http.Transport).TLSClientConfig, UseGRPC: true}
 }
 
 var (

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -157,15 +158,20 @@ func TestOverloadKeepsSharedQueueShort(t *testing.T) {
 func TestWindowRecoversAfterCongestion(t *testing.T) {
 	const maxSize = 16384
 	w, now := newWindow(otherLatencyTarget, maxSize), readClock()
+	groupMask := uint64(1)
 	runIntervals := func(latency time.Duration, activeCount int) int {
 		for range 12 {
 			w.activeCount = activeCount + 1
-			w.releaseSlot(now, now+latency, true)
+			w.releaseSlot(now, now+latency, true, groupMask)
 			w.adjustSize(now)
 		}
 		return w.size
 	}
 	runIntervals(time.Millisecond, 0)
+	if size := runIntervals(time.Second, 100); size != maxSize {
+		t.Errorf("slow commits of one group reduced the size to %d", size)
+	}
+	groupMask = math.MaxUint64
 	if size := runIntervals(time.Second, 2); size != maxSize {
 		t.Errorf("single slow requests reduced the size to %d", size)
 	}

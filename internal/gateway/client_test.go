@@ -21,6 +21,7 @@ type testClient struct {
 	input         chan []byte
 	serveError    chan error
 	lastRequestID atomic.Uint64
+	isIsolated    atomic.Bool
 	// readPermit is empty while the client does not read.
 	readPermit chan struct{}
 
@@ -99,6 +100,9 @@ func (c *testClient) recordFrame(frame *korvelv1.ServerFrame) {
 			update(&pushes)
 			c.sessions[id] = pushes
 		}
+	}
+	if frame.Isolation != nil {
+		c.isIsolated.Store(true)
 	}
 	if frame.Hello != nil {
 		c.hello = frame.Hello

@@ -18,7 +18,10 @@ import (
 // a reconnect storm is shed before it causes subscriptions and synchronisation.
 const authenticationBytes = 28 << 10
 
+const authenticationTimeout = 30 * time.Second
+
 var (
+	errNoSession      = fmt.Errorf("no session was authenticated within %v", authenticationTimeout)
 	errMalformedFrame = errors.New("malformed ClientFrame")
 	errHelloOutdated  = errors.New("the service's keys have changed: reconnect")
 	errSlowReader     = errors.New("the client reads too slowly")
@@ -44,6 +47,8 @@ type connection struct {
 	serialNumber uint64
 	challenge    [32]byte
 	outbox       outbox
+	// unusedTimer ends a connection that opens no session.
+	unusedTimer *time.Timer
 	// sessions belongs to the goroutine that reads frames. An ended session stays until its ID is
 	// closed or reused, so that later requests get its cause.
 	sessions map[uint32]*session
@@ -58,16 +63,18 @@ func (g *Gateway) AcceptStream(stream Stream) {
 	c := &connection{gateway: g, stream: stream, serialNumber: g.serialNumber.Add(1), sessions: map[uint32]*session{}}
 	c.ctx, c.cancel = context.WithCancelCause(g.ctx)
 	c.outbox.connection = c
+	c.unusedTimer = time.AfterFunc(authenticationTimeout, func() { c.cancel(errNoSession) })
 	cancelExpiry := context.AfterFunc(g.generation.Load(), func() {
 		time.AfterFunc(mathrand.N(connectionExpiryPeriod), func() { c.cancel(errHelloOutdated) })
 	})
 	context.AfterFunc(c.ctx, func() {
 		cancelExpiry()
+		c.unusedTimer.Stop()
 		c.outbox.close()
 		stream.Abort(context.Cause(c.ctx))
 	})
 	c.sendHello()
-	go c.serveNextFrame()
+	go c.serveFrames()
 }
 
 func (c *connection) sendHello() {
@@ -75,12 +82,23 @@ func (c *connection) sendHello() {
 	hello := c.gateway.buildHello()
 	hello.Challenge, hello.NodeId = c.challenge[:], uint64(c.gateway.router.NodeID())
 	c.outbox.sendField(fieldHello, encodeMessage(hello), nil)
+	if c.gateway.isIsolated.Load() {
+		c.outbox.sendField(fieldIsolation, nil, nil)
+	}
 }
 
-// serveNextFrame continues in a new goroutine, so an idle connection has a minimal stack.
-func (c *connection) serveNextFrame() {
-	frame, err := c.stream.ReadFrame()
-	c.handleFrame(frame, err)
+// serveFrames continues in a new goroutine after each frame, so an idle device has a minimal stack.
+// A connection of several sessions keeps its goroutine, because growing a stack costs CPU.
+func (c *connection) serveFrames() {
+	for c.handleFrame(c.stream.ReadFrame()); c.ctx.Err() == nil; c.handleFrame(c.stream.ReadFrame()) {
+		if len(c.sessions) <= 1 {
+			go c.serveFrames()
+			return
+		}
+	}
+	for _, s := range c.sessions {
+		s.end(errSessionClosed)
+	}
 }
 
 func (c *connection) handleFrame(frame []byte, readError error) {
@@ -88,13 +106,6 @@ func (c *connection) handleFrame(frame []byte, readError error) {
 		c.cancel(readError)
 	} else if err := visitFields(frame, c.handleField); err != nil {
 		c.cancel(fmt.Errorf("%w: %w", errMalformedFrame, err))
-	}
-	if c.ctx.Err() == nil {
-		go c.serveNextFrame()
-		return
-	}
-	for _, s := range c.sessions {
-		s.end(errSessionClosed)
 	}
 }
 
@@ -214,6 +225,7 @@ func (c *connection) registerSession(s *session, input *korvelv1.AuthenticateReq
 		oldest.endAndNotify(g.shedRequest("sessions", "newer sessions of the same device or user replaced this one"))
 	}
 	c.sessions[s.id] = s
+	c.unusedTimer.Stop()
 	return nil
 }
 

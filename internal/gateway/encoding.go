@@ -20,6 +20,7 @@ var (
 	fieldGroupUpdates      = findField(&korvelv1.ServerFrame{}, "group_updates")
 	fieldAccountUpdates    = findField(&korvelv1.ServerFrame{}, "account_updates")
 	fieldSessionEnds       = findField(&korvelv1.ServerFrame{}, "session_ends")
+	fieldIsolation         = findField(&korvelv1.ServerFrame{}, "isolation")
 	fieldResponseAccount   = findField(&korvelv1.Response{}, "account")
 	fieldResponseError     = findField(&korvelv1.Response{}, "error")
 	fieldRevocationCount   = findField(&korvelv1.AccountUpdate{}, "revocation_count")

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 )
@@ -15,9 +17,11 @@ const (
 	// streamPollInterval bounds the time to detect a lost push or a dead leader.
 	streamPollInterval = 500 * time.Millisecond
 	// maxBatchSize bounds the subscriptions, and separately the head comparisons, of one request.
-	maxBatchSize  = 1024
-	maxInboxBytes = 8 << 20
-	retryDelay    = 50 * time.Millisecond
+	maxBatchSize = 1024
+	// A request costs the leader a round of heartbeats, so the rate of those that are not full is limited.
+	maxRequestsPerSecond, maxRequestBurst = 25, 10
+	maxInboxBytes                         = 8 << 20
+	retryDelay                            = 50 * time.Millisecond
 )
 
 var (
@@ -42,10 +46,10 @@ type topicTable interface {
 // feed is the gateway's side of the push stream of one shard. It has one request in flight, so
 // changes are batched and ordered.
 type feed struct {
-	router shard.Router
-	id     shard.ID
-	table  topicTable
-	wake   wakeSignal
+	gateway *Gateway
+	id      shard.ID
+	table   topicTable
+	wake    wakeSignal
 
 	mutex         sync.Mutex
 	streamID      uint64 // 0 while no stream is open
@@ -58,6 +62,7 @@ type feed struct {
 }
 
 func (f *feed) run(ctx context.Context) {
+	limiter := rate.NewLimiter(maxRequestsPerSecond, maxRequestBurst)
 	for ctx.Err() == nil {
 		f.mutex.Lock()
 		isIdle, isOpen := f.table.isIdle(), f.streamID != 0
@@ -68,7 +73,7 @@ func (f *feed) run(ctx context.Context) {
 		case !isOpen:
 			f.openStream(ctx)
 		default:
-			f.sendBatch(ctx)
+			f.sendBatch(ctx, limiter)
 		}
 	}
 }
@@ -88,7 +93,7 @@ func (f *feed) openStream(ctx context.Context) {
 	f.mutex.Unlock()
 }
 
-func (f *feed) sendBatch(ctx context.Context) {
+func (f *feed) sendBatch(ctx context.Context, limiter *rate.Limiter) {
 	f.mutex.Lock()
 	f.requestNumber++
 	request := &servicepb.StreamRequest{
@@ -107,6 +112,9 @@ func (f *feed) sendBatch(ctx context.Context) {
 	finishBatch(heads, err)
 	f.mutex.Unlock()
 	if err == nil {
+		if len(request.Subscribe.Topics) < maxBatchSize {
+			shard.SleepContext(ctx, limiter.Reserve().Delay())
+		}
 		f.wake.wait(ctx, time.After(streamPollInterval))
 	} else if !errors.Is(err, errStreamClosed) {
 		shard.SleepContext(ctx, retryDelay)
@@ -114,7 +122,7 @@ func (f *feed) sendBatch(ctx context.Context) {
 }
 
 func (f *feed) callLeader(ctx context.Context, request *servicepb.StreamRequest) (*servicepb.HeadsResponse, error) {
-	response, err := updateStream.Call(ctx, f.router, f.id, request)
+	response, err := updateStream.Call(ctx, f.gateway.router, f.id, request)
 	if err != nil {
 		return nil, err
 	}

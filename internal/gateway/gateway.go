@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,15 +63,17 @@ type Gateway struct {
 	groupTables   []*groupTable
 	shardWindows  map[shard.ID]shardWindows
 
-	generation           atomic.Pointer[connectionGeneration]
-	isDraining           atomic.Bool
-	admission            admission
-	serialNumber         atomic.Uint64
-	socketCount          atomic.Int64
-	inputBytes           atomic.Int64
-	inactiveSessionCount atomic.Int64
-	sessionCount         atomic.Int64
-	outputBytes          atomic.Int64
+	generation atomic.Pointer[connectionGeneration]
+	isDraining atomic.Bool
+	// hasContact is set when a lease is granted.
+	hasContact, isIsolated atomic.Bool
+	admission              admission
+	serialNumber           atomic.Uint64
+	socketCount            atomic.Int64
+	inputBytes             atomic.Int64
+	inactiveSessionCount   atomic.Int64
+	sessionCount           atomic.Int64
+	outputBytes            atomic.Int64
 }
 
 // Start returns a running Gateway.
@@ -92,10 +95,11 @@ func Start(config Config) *Gateway {
 		g.startFeed(&table.feed, id, table)
 	}
 	for _, id := range g.layout.ListShards(shard.KindGroup) {
-		table := newGroupTable(g)
+		table := newGroupTable()
 		g.groupTables = append(g.groupTables, table)
 		g.startFeed(&table.feed, id, table)
 	}
+	g.goroutines.Go(g.monitorIsolation)
 	g.goroutines.Go(func() { g.flusher.run(g.ctx) })
 	g.goroutines.Go(func() { g.controlLoad(config.MaxPushDelay) })
 	g.router.RegisterNodeHandler(servicepb.NodeMethodPush, g.handlePush)
@@ -104,7 +108,7 @@ func Start(config Config) *Gateway {
 }
 
 func (g *Gateway) startFeed(f *feed, id shard.ID, table topicTable) {
-	f.router, f.id, f.table, f.wake = g.router, id, table, make(wakeSignal, 1)
+	f.gateway, f.id, f.table, f.wake = g, id, table, make(wakeSignal, 1)
 	maxSize := max(minWindowSize, int(g.admission.getMaxShardBytes()/requestOverheadBytes))
 	g.shardWindows[id] = shardWindows{newWindow(sendLatencyTarget, maxSize), newWindow(otherLatencyTarget, maxSize)}
 	g.goroutines.Go(func() { f.run(g.ctx) })
@@ -146,10 +150,14 @@ func (g *Gateway) CheckReadiness(ctx context.Context) error {
 	}
 	var failures []error
 	for range g.shardWindows {
-		if err := <-results; err != nil {
+		select {
+		case err := <-results:
 			failures = append(failures, err)
+		case <-ctx.Done():
+			failures = append(failures, ctx.Err())
 		}
 	}
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 	if 2*len(failures) >= len(g.shardWindows) {
 		return fmt.Errorf("%d of %d shards are unreachable, for example: %w", len(failures), len(g.shardWindows), failures[0])
 	}

@@ -41,7 +41,6 @@ type groupSubscription struct {
 // groupTable holds the subscriptions to the groups of one shard.
 type groupTable struct {
 	feed
-	gateway    *Gateway
 	topics     map[groupID]groupTopic
 	arena      keyArena
 	queued     []groupSubscription
@@ -53,8 +52,8 @@ type groupTable struct {
 	sessionBuffer   []*session
 }
 
-func newGroupTable(g *Gateway) *groupTable {
-	return &groupTable{gateway: g, topics: map[groupID]groupTopic{}, inFlight: map[groupID]bool{}, earlyEvents: map[groupID][]*servicepb.GroupEvent{}}
+func newGroupTable() *groupTable {
+	return &groupTable{topics: map[groupID]groupTopic{}, inFlight: map[groupID]bool{}, earlyEvents: map[groupID][]*servicepb.GroupEvent{}}
 }
 
 func (t *groupTable) subscribe(subscription groupSubscription) {
@@ -120,7 +119,9 @@ func (t *groupTable) takeBatch(request *servicepb.StreamRequest) func(*servicepb
 	for index, id := range ids {
 		topic := t.topics[id]
 		t.topics[id], t.inFlight[id] = topic, true
-		entries[index].Key, entries[index].KnownSequence = ids[index][:], topic.head
+		if entries[index].Key = ids[index][:]; index < comparisonCount {
+			entries[index].KnownSequence = topic.head
+		}
 		request.Subscribe.Topics = append(request.Subscribe.Topics, &entries[index])
 	}
 	return func(heads *servicepb.HeadsResponse, err error) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"io"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -23,6 +25,7 @@ const (
 func newGRPCServer(g *Gateway) *grpc.Server {
 	server := grpc.NewServer(
 		grpc.ForceServerCodecV2(korvelv1.Codec{}),
+		grpc.InTapHandle(countCall),
 		grpc.MaxRecvMsgSize(korvelv1.MaxFrameBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerSocket),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
@@ -37,14 +40,25 @@ func newGRPCServer(g *Gateway) *grpc.Server {
 	return server
 }
 
+func getSocket(ctx context.Context) *socket {
+	client, _ := peer.FromContext(ctx)
+	return client.LocalAddr.(socketAddress).socket
+}
+
+func countCall(ctx context.Context, _ *tap.Info) (context.Context, error) {
+	socket := getSocket(ctx)
+	socket.addCalls(1)
+	context.AfterFunc(ctx, func() { socket.addCalls(-1) })
+	return ctx, nil
+}
+
 type deliveryServer struct {
 	korvelv1.UnimplementedDeliveryServer
 	gateway *Gateway
 }
 
 func (s deliveryServer) Exchange(stream korvelv1.Delivery_ExchangeServer) error {
-	client, _ := peer.FromContext(stream.Context())
-	adapter := &grpcStream{stream: stream, socket: client.LocalAddr.(socketAddress).socket, causes: make(chan error, 1)}
+	adapter := &grpcStream{stream: stream, socket: getSocket(stream.Context()), causes: make(chan error, 1)}
 	s.gateway.AcceptStream(adapter)
 	err := <-adapter.causes
 	switch _, isStatus := status.FromError(err); {

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"hash/maphash"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +27,8 @@ type forwardedCall struct {
 	encoded []byte
 	window  *window
 	// isServed means that the shard replied with something other than an error.
-	isServed bool
+	isServed  bool
+	groupMask uint64 // see window.releaseSlot
 
 	arrivalTime, dispatchTime time.Duration
 }
@@ -57,6 +60,9 @@ func (s *session) forwardRequest(r request) *korvelv1.Error {
 	// Copying the request releases its frame. The caller is appended once it is authenticated.
 	encoded := appendMessageField(make([]byte, 0, len(r.encoded)+len(s.user)+64), fieldDeviceRequest, r.encoded, nil)
 	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, permit: permit, encoded: encoded, arrivalTime: readClock()}
+	if call.groupMask = math.MaxUint64; r.kind.name == "commit" {
+		call.groupMask = 1 << (maphash.Bytes(g.admission.seed, r.groupID) % 64)
+	}
 	if hasPriority || r.kind.waitsInShard {
 		call.dispatch(nil, call.arrivalTime) // its latency says nothing about congestion
 	} else {
@@ -171,7 +177,7 @@ func (c *forwardedCall) respond(response []byte) {
 	connection := c.session.connection
 	now := readClock()
 	if c.window != nil {
-		c.window.releaseSlot(c.dispatchTime, now, c.isServed)
+		c.window.releaseSlot(c.dispatchTime, now, c.isServed, c.groupMask)
 	}
 	connection.gateway.metrics.requestDurations[c.kind].Observe((now - c.arrivalTime).Seconds())
 	connection.outbox.sendResponse(c.id, response)

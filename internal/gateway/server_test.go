@@ -12,6 +12,8 @@ import (
 	"github.com/gorilla/websocket"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"korvel.example/korvel/internal/pki"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -31,6 +33,7 @@ func startServer(t testing.TB, g *Gateway, transport string) endpoint {
 		t.Fatal(err)
 	}
 	server := NewServer(g, listener, &tls.Config{Certificates: []tls.Certificate{identity.Certificate}})
+	grpc_health_v1.RegisterHealthServer(server.GRPC, health.NewServer())
 	go server.Serve()
 	t.Cleanup(func() { server.Shutdown(t.Context()) })
 	return endpoint{listener.Addr().String(), filepath.Join(directory, pki.TrustFile), transport}

@@ -28,6 +28,7 @@ type socket struct {
 
 	mutex        sync.Mutex
 	partialBytes int
+	callCount    int // open gRPC calls
 	isClosed     bool
 }
 
@@ -85,6 +86,15 @@ func (s *socket) readFrame(chargedBytes *int, read func() ([]byte, error)) ([]by
 	frame, err := read()
 	*chargedBytes = len(frame) + len(frame)/256 + 32 // with an upper estimate of transport headers
 	return frame, err
+}
+
+// addCalls uncharges everything when the last gRPC call ends, because only Exchange uses readFrame.
+func (s *socket) addCalls(delta int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.callCount += delta; s.callCount == 0 {
+		s.setPartialBytes(0)
+	}
 }
 
 func (s *socket) addPartialBytes(delta int) int {

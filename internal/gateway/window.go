@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math/bits"
 	"sync"
 	"time"
 )
@@ -13,7 +14,9 @@ const (
 	// to follow a route that became slower. maxBaseLatency bounds what a standing queue adds to it.
 	baseLatencyDrift = 200 * time.Microsecond
 	maxBaseLatency   = 300 * time.Millisecond
-	minWindowSize    = 16
+	// Commits also wait for others of their own group, which is no congestion of the shard.
+	minSlowGroupCount = 3
+	minWindowSize     = 16
 	// queueTimeout is how long a request waits for a window before it is shed.
 	queueTimeout = 2 * time.Second
 )
@@ -36,6 +39,8 @@ type window struct {
 	baseLatency   time.Duration
 	// The completions of this interval: within a quarter of the target, within it, and after it.
 	fastCount, mediumCount, slowCount int
+	// slowGroups is the union of the groupMask of slow calls since the window last doubled.
+	slowGroups uint64
 	// decreaseTime excludes the requests that were dispatched under a larger size.
 	decreaseTime time.Duration
 }
@@ -65,8 +70,9 @@ func (w *window) submitCall(call *forwardedCall) {
 	}
 }
 
-// releaseSlot records the latency of a dispatched call.
-func (w *window) releaseSlot(dispatchTime, now time.Duration, isServed bool) {
+// releaseSlot records the latency of a dispatched call. groupMask has one bit, chosen by the group, if
+// the call may have waited for its own group, and otherwise all bits.
+func (w *window) releaseSlot(dispatchTime, now time.Duration, isServed bool, groupMask uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if isServed {
@@ -77,6 +83,7 @@ func (w *window) releaseSlot(dispatchTime, now time.Duration, isServed bool) {
 	case dispatchTime < w.decreaseTime:
 	case delay > w.latencyTarget:
 		w.slowCount++
+		w.slowGroups |= groupMask
 	case delay > w.latencyTarget/4:
 		w.mediumCount++
 	default:
@@ -133,12 +140,12 @@ func (w *window) adjustSize(now time.Duration) {
 	defer w.mutex.Unlock()
 	switch {
 	case w.activeCount <= minWindowSize/2 && !w.isDispatching:
-		w.size *= 2 // whatever is slow, this window has no queue
-	case w.slowCount > w.fastCount+w.mediumCount:
+		w.size, w.slowGroups = 2*w.size, 0 // whatever is slow, this window has no queue
+	case w.slowCount > w.fastCount+w.mediumCount && bits.OnesCount64(w.slowGroups) >= minSlowGroupCount:
 		w.size, w.decreaseTime = min(w.size, w.activeCount)/2, now
 	case w.fastCount > w.mediumCount+w.slowCount:
-		w.size *= 2
-	case w.fastCount+w.mediumCount > 0:
+		w.size, w.slowGroups = 2*w.size, 0
+	case w.fastCount+w.mediumCount+w.slowCount > 0:
 		w.size += w.size / 16
 	}
 	w.size = min(max(w.size, minWindowSize), w.maxSize)

@@ -170,6 +170,14 @@ func (s *service) getHeads(ctx context.Context, request *servicepb.HeadsRequest)
 		}
 		response.Groups = append(response.Groups, heads...)
 	}
+	for index, topic := range request.Topics {
+		if group.HasMissedRecords(topic, response.Groups[index]) {
+			return response, s.readSnapshot(func(view *group.View) error {
+				view.AddMissedRecords(request.Topics[index:], response.Groups[index:])
+				return nil
+			})
+		}
+	}
 	return response, nil
 }
 

@@ -72,6 +72,7 @@ type ServerFrame struct {
 	GroupUpdates   []*GroupUpdate         `protobuf:"bytes,3,rep,name=group_updates,json=groupUpdates,proto3" json:"group_updates,omitempty"`
 	AccountUpdates []*AccountUpdate       `protobuf:"bytes,4,rep,name=account_updates,json=accountUpdates,proto3" json:"account_updates,omitempty"`
 	SessionEnds    []*SessionEnd          `protobuf:"bytes,5,rep,name=session_ends,json=sessionEnds,proto3" json:"session_ends,omitempty"`
+	Isolation      *Isolation             `protobuf:"bytes,6,opt,name=isolation,proto3" json:"isolation,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -141,6 +142,51 @@ func (x *ServerFrame) GetSessionEnds() []*SessionEnd {
 	return nil
 }
 
+func (x *ServerFrame) GetIsolation() *Isolation {
+	if x != nil {
+		return x.Isolation
+	}
+	return nil
+}
+
+// Isolation says that the node has reached no shard for over a second. A client that knows another
+// node should move to it.
+type Isolation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Isolation) Reset() {
+	*x = Isolation{}
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Isolation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Isolation) ProtoMessage() {}
+
+func (x *Isolation) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Isolation.ProtoReflect.Descriptor instead.
+func (*Isolation) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{2}
+}
+
 type Hello struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Challenge []byte                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
@@ -155,7 +201,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -167,7 +213,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -180,7 +226,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{2}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hello) GetChallenge() []byte {
@@ -222,7 +268,7 @@ type SessionEnd struct {
 
 func (x *SessionEnd) Reset() {
 	*x = SessionEnd{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +280,7 @@ func (x *SessionEnd) String() string {
 func (*SessionEnd) ProtoMessage() {}
 
 func (x *SessionEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +293,7 @@ func (x *SessionEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionEnd.ProtoReflect.Descriptor instead.
 func (*SessionEnd) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{3}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SessionEnd) GetSessionId() uint32 {
@@ -279,7 +325,7 @@ type AuthenticateRequest struct {
 
 func (x *AuthenticateRequest) Reset() {
 	*x = AuthenticateRequest{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +337,7 @@ func (x *AuthenticateRequest) String() string {
 func (*AuthenticateRequest) ProtoMessage() {}
 
 func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +350,7 @@ func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
 func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{4}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AuthenticateRequest) GetUser() string {
@@ -338,7 +384,7 @@ type AuthenticateResponse struct {
 
 func (x *AuthenticateResponse) Reset() {
 	*x = AuthenticateResponse{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +396,7 @@ func (x *AuthenticateResponse) String() string {
 func (*AuthenticateResponse) ProtoMessage() {}
 
 func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +409,7 @@ func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateResponse.ProtoReflect.Descriptor instead.
 func (*AuthenticateResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{5}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AuthenticateResponse) GetState() Device_State {
@@ -388,7 +434,7 @@ type CloseSessionRequest struct {
 
 func (x *CloseSessionRequest) Reset() {
 	*x = CloseSessionRequest{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +446,7 @@ func (x *CloseSessionRequest) String() string {
 func (*CloseSessionRequest) ProtoMessage() {}
 
 func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +459,7 @@ func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionRequest.ProtoReflect.Descriptor instead.
 func (*CloseSessionRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{6}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{7}
 }
 
 // PingRequest is answered by the node itself and needs no session.
@@ -425,7 +471,7 @@ type PingRequest struct {
 
 func (x *PingRequest) Reset() {
 	*x = PingRequest{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +483,7 @@ func (x *PingRequest) String() string {
 func (*PingRequest) ProtoMessage() {}
 
 func (x *PingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +496,7 @@ func (x *PingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingRequest.ProtoReflect.Descriptor instead.
 func (*PingRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{7}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{8}
 }
 
 type Request struct {
@@ -496,7 +542,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +554,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +567,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{8}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1007,7 +1053,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1065,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1078,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{9}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1291,13 +1337,15 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\n" +
 	"\x1eproto/korvel/v1/delivery.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"=\n" +
 	"\vClientFrame\x12.\n" +
-	"\brequests\x18\x01 \x03(\v2\x12.korvel.v1.RequestR\brequests\"\xa2\x02\n" +
+	"\brequests\x18\x01 \x03(\v2\x12.korvel.v1.RequestR\brequests\"\xd6\x02\n" +
 	"\vServerFrame\x12&\n" +
 	"\x05hello\x18\x01 \x01(\v2\x10.korvel.v1.HelloR\x05hello\x121\n" +
 	"\tresponses\x18\x02 \x03(\v2\x13.korvel.v1.ResponseR\tresponses\x12;\n" +
 	"\rgroup_updates\x18\x03 \x03(\v2\x16.korvel.v1.GroupUpdateR\fgroupUpdates\x12A\n" +
 	"\x0faccount_updates\x18\x04 \x03(\v2\x18.korvel.v1.AccountUpdateR\x0eaccountUpdates\x128\n" +
-	"\fsession_ends\x18\x05 \x03(\v2\x15.korvel.v1.SessionEndR\vsessionEnds\"\x8a\x01\n" +
+	"\fsession_ends\x18\x05 \x03(\v2\x15.korvel.v1.SessionEndR\vsessionEnds\x122\n" +
+	"\tisolation\x18\x06 \x01(\v2\x14.korvel.v1.IsolationR\tisolation\"\v\n" +
+	"\tIsolation\"\x8a\x01\n" +
 	"\x05Hello\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1f\n" +
@@ -1393,120 +1441,122 @@ func file_proto_korvel_v1_delivery_proto_rawDescGZIP() []byte {
 	return file_proto_korvel_v1_delivery_proto_rawDescData
 }
 
-var file_proto_korvel_v1_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_proto_korvel_v1_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*ClientFrame)(nil),               // 0: korvel.v1.ClientFrame
 	(*ServerFrame)(nil),               // 1: korvel.v1.ServerFrame
-	(*Hello)(nil),                     // 2: korvel.v1.Hello
-	(*SessionEnd)(nil),                // 3: korvel.v1.SessionEnd
-	(*AuthenticateRequest)(nil),       // 4: korvel.v1.AuthenticateRequest
-	(*AuthenticateResponse)(nil),      // 5: korvel.v1.AuthenticateResponse
-	(*CloseSessionRequest)(nil),       // 6: korvel.v1.CloseSessionRequest
-	(*PingRequest)(nil),               // 7: korvel.v1.PingRequest
-	(*Request)(nil),                   // 8: korvel.v1.Request
-	(*Response)(nil),                  // 9: korvel.v1.Response
-	(*GroupUpdate)(nil),               // 10: korvel.v1.GroupUpdate
-	(*AccountUpdate)(nil),             // 11: korvel.v1.AccountUpdate
-	(*Error)(nil),                     // 12: korvel.v1.Error
-	(Device_State)(0),                 // 13: korvel.v1.Device.State
-	(*SendRequest)(nil),               // 14: korvel.v1.SendRequest
-	(*CommitRequest)(nil),             // 15: korvel.v1.CommitRequest
-	(*SubscribeRequest)(nil),          // 16: korvel.v1.SubscribeRequest
-	(*EnrolRequest)(nil),              // 17: korvel.v1.EnrolRequest
-	(*RequestLinkRequest)(nil),        // 18: korvel.v1.RequestLinkRequest
-	(*GetLinkRequest)(nil),            // 19: korvel.v1.GetLinkRequest
-	(*InnerCommitRequest)(nil),        // 20: korvel.v1.InnerCommitRequest
-	(*InnerMessageRequest)(nil),       // 21: korvel.v1.InnerMessageRequest
-	(*GetInnerGroupRequest)(nil),      // 22: korvel.v1.GetInnerGroupRequest
-	(*SyncAccountRequest)(nil),        // 23: korvel.v1.SyncAccountRequest
-	(*RevokeRequest)(nil),             // 24: korvel.v1.RevokeRequest
-	(*GetRevocationRequest)(nil),      // 25: korvel.v1.GetRevocationRequest
-	(*ListDevicesRequest)(nil),        // 26: korvel.v1.ListDevicesRequest
-	(*ReserveGenerationsRequest)(nil), // 27: korvel.v1.ReserveGenerationsRequest
-	(*UploadKeyPackagesRequest)(nil),  // 28: korvel.v1.UploadKeyPackagesRequest
-	(*ClaimKeyPackageRequest)(nil),    // 29: korvel.v1.ClaimKeyPackageRequest
-	(*CountKeyPackagesRequest)(nil),   // 30: korvel.v1.CountKeyPackagesRequest
-	(*CreateGroupRequest)(nil),        // 31: korvel.v1.CreateGroupRequest
-	(*ProposeUpdateRequest)(nil),      // 32: korvel.v1.ProposeUpdateRequest
-	(*FetchRequest)(nil),              // 33: korvel.v1.FetchRequest
-	(*GetJoinRequest)(nil),            // 34: korvel.v1.GetJoinRequest
-	(*GetTreeRequest)(nil),            // 35: korvel.v1.GetTreeRequest
-	(*GetGroupInfoRequest)(nil),       // 36: korvel.v1.GetGroupInfoRequest
-	(*LeaveRequest)(nil),              // 37: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),       // 38: korvel.v1.CancelRejoinRequest
-	(*GenerationRange)(nil),           // 39: korvel.v1.GenerationRange
-	(*SendResponse)(nil),              // 40: korvel.v1.SendResponse
-	(*CommitResponse)(nil),            // 41: korvel.v1.CommitResponse
-	(*GetLinkResponse)(nil),           // 42: korvel.v1.GetLinkResponse
-	(*RevocationStatus)(nil),          // 43: korvel.v1.RevocationStatus
-	(*ListDevicesResponse)(nil),       // 44: korvel.v1.ListDevicesResponse
-	(*ClaimKeyPackageResponse)(nil),   // 45: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesResponse)(nil),  // 46: korvel.v1.CountKeyPackagesResponse
-	(*FetchResponse)(nil),             // 47: korvel.v1.FetchResponse
-	(*GetJoinResponse)(nil),           // 48: korvel.v1.GetJoinResponse
-	(*GetTreeResponse)(nil),           // 49: korvel.v1.GetTreeResponse
-	(*GetGroupInfoResponse)(nil),      // 50: korvel.v1.GetGroupInfoResponse
+	(*Isolation)(nil),                 // 2: korvel.v1.Isolation
+	(*Hello)(nil),                     // 3: korvel.v1.Hello
+	(*SessionEnd)(nil),                // 4: korvel.v1.SessionEnd
+	(*AuthenticateRequest)(nil),       // 5: korvel.v1.AuthenticateRequest
+	(*AuthenticateResponse)(nil),      // 6: korvel.v1.AuthenticateResponse
+	(*CloseSessionRequest)(nil),       // 7: korvel.v1.CloseSessionRequest
+	(*PingRequest)(nil),               // 8: korvel.v1.PingRequest
+	(*Request)(nil),                   // 9: korvel.v1.Request
+	(*Response)(nil),                  // 10: korvel.v1.Response
+	(*GroupUpdate)(nil),               // 11: korvel.v1.GroupUpdate
+	(*AccountUpdate)(nil),             // 12: korvel.v1.AccountUpdate
+	(*Error)(nil),                     // 13: korvel.v1.Error
+	(Device_State)(0),                 // 14: korvel.v1.Device.State
+	(*SendRequest)(nil),               // 15: korvel.v1.SendRequest
+	(*CommitRequest)(nil),             // 16: korvel.v1.CommitRequest
+	(*SubscribeRequest)(nil),          // 17: korvel.v1.SubscribeRequest
+	(*EnrolRequest)(nil),              // 18: korvel.v1.EnrolRequest
+	(*RequestLinkRequest)(nil),        // 19: korvel.v1.RequestLinkRequest
+	(*GetLinkRequest)(nil),            // 20: korvel.v1.GetLinkRequest
+	(*InnerCommitRequest)(nil),        // 21: korvel.v1.InnerCommitRequest
+	(*InnerMessageRequest)(nil),       // 22: korvel.v1.InnerMessageRequest
+	(*GetInnerGroupRequest)(nil),      // 23: korvel.v1.GetInnerGroupRequest
+	(*SyncAccountRequest)(nil),        // 24: korvel.v1.SyncAccountRequest
+	(*RevokeRequest)(nil),             // 25: korvel.v1.RevokeRequest
+	(*GetRevocationRequest)(nil),      // 26: korvel.v1.GetRevocationRequest
+	(*ListDevicesRequest)(nil),        // 27: korvel.v1.ListDevicesRequest
+	(*ReserveGenerationsRequest)(nil), // 28: korvel.v1.ReserveGenerationsRequest
+	(*UploadKeyPackagesRequest)(nil),  // 29: korvel.v1.UploadKeyPackagesRequest
+	(*ClaimKeyPackageRequest)(nil),    // 30: korvel.v1.ClaimKeyPackageRequest
+	(*CountKeyPackagesRequest)(nil),   // 31: korvel.v1.CountKeyPackagesRequest
+	(*CreateGroupRequest)(nil),        // 32: korvel.v1.CreateGroupRequest
+	(*ProposeUpdateRequest)(nil),      // 33: korvel.v1.ProposeUpdateRequest
+	(*FetchRequest)(nil),              // 34: korvel.v1.FetchRequest
+	(*GetJoinRequest)(nil),            // 35: korvel.v1.GetJoinRequest
+	(*GetTreeRequest)(nil),            // 36: korvel.v1.GetTreeRequest
+	(*GetGroupInfoRequest)(nil),       // 37: korvel.v1.GetGroupInfoRequest
+	(*LeaveRequest)(nil),              // 38: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),       // 39: korvel.v1.CancelRejoinRequest
+	(*GenerationRange)(nil),           // 40: korvel.v1.GenerationRange
+	(*SendResponse)(nil),              // 41: korvel.v1.SendResponse
+	(*CommitResponse)(nil),            // 42: korvel.v1.CommitResponse
+	(*GetLinkResponse)(nil),           // 43: korvel.v1.GetLinkResponse
+	(*RevocationStatus)(nil),          // 44: korvel.v1.RevocationStatus
+	(*ListDevicesResponse)(nil),       // 45: korvel.v1.ListDevicesResponse
+	(*ClaimKeyPackageResponse)(nil),   // 46: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesResponse)(nil),  // 47: korvel.v1.CountKeyPackagesResponse
+	(*FetchResponse)(nil),             // 48: korvel.v1.FetchResponse
+	(*GetJoinResponse)(nil),           // 49: korvel.v1.GetJoinResponse
+	(*GetTreeResponse)(nil),           // 50: korvel.v1.GetTreeResponse
+	(*GetGroupInfoResponse)(nil),      // 51: korvel.v1.GetGroupInfoResponse
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
-	8,  // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
-	2,  // 1: korvel.v1.ServerFrame.hello:type_name -> korvel.v1.Hello
-	9,  // 2: korvel.v1.ServerFrame.responses:type_name -> korvel.v1.Response
-	10, // 3: korvel.v1.ServerFrame.group_updates:type_name -> korvel.v1.GroupUpdate
-	11, // 4: korvel.v1.ServerFrame.account_updates:type_name -> korvel.v1.AccountUpdate
-	3,  // 5: korvel.v1.ServerFrame.session_ends:type_name -> korvel.v1.SessionEnd
-	12, // 6: korvel.v1.SessionEnd.error:type_name -> korvel.v1.Error
-	13, // 7: korvel.v1.AuthenticateResponse.state:type_name -> korvel.v1.Device.State
-	14, // 8: korvel.v1.Request.send:type_name -> korvel.v1.SendRequest
-	15, // 9: korvel.v1.Request.commit:type_name -> korvel.v1.CommitRequest
-	4,  // 10: korvel.v1.Request.authenticate:type_name -> korvel.v1.AuthenticateRequest
-	6,  // 11: korvel.v1.Request.close_session:type_name -> korvel.v1.CloseSessionRequest
-	16, // 12: korvel.v1.Request.subscribe:type_name -> korvel.v1.SubscribeRequest
-	7,  // 13: korvel.v1.Request.ping:type_name -> korvel.v1.PingRequest
-	17, // 14: korvel.v1.Request.enrol:type_name -> korvel.v1.EnrolRequest
-	18, // 15: korvel.v1.Request.request_link:type_name -> korvel.v1.RequestLinkRequest
-	19, // 16: korvel.v1.Request.get_link:type_name -> korvel.v1.GetLinkRequest
-	20, // 17: korvel.v1.Request.inner_commit:type_name -> korvel.v1.InnerCommitRequest
-	21, // 18: korvel.v1.Request.inner_message:type_name -> korvel.v1.InnerMessageRequest
-	22, // 19: korvel.v1.Request.get_inner_group:type_name -> korvel.v1.GetInnerGroupRequest
-	23, // 20: korvel.v1.Request.sync_account:type_name -> korvel.v1.SyncAccountRequest
-	24, // 21: korvel.v1.Request.revoke:type_name -> korvel.v1.RevokeRequest
-	25, // 22: korvel.v1.Request.get_revocation:type_name -> korvel.v1.GetRevocationRequest
-	26, // 23: korvel.v1.Request.list_devices:type_name -> korvel.v1.ListDevicesRequest
-	27, // 24: korvel.v1.Request.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
-	28, // 25: korvel.v1.Request.upload_key_packages:type_name -> korvel.v1.UploadKeyPackagesRequest
-	29, // 26: korvel.v1.Request.claim_key_package:type_name -> korvel.v1.ClaimKeyPackageRequest
-	30, // 27: korvel.v1.Request.count_key_packages:type_name -> korvel.v1.CountKeyPackagesRequest
-	31, // 28: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
-	32, // 29: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
-	33, // 30: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
-	34, // 31: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
-	35, // 32: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
-	36, // 33: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
-	37, // 34: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
-	38, // 35: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	39, // 36: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	12, // 37: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	40, // 38: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	41, // 39: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	5,  // 40: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	11, // 41: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	42, // 42: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	43, // 43: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	44, // 44: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	39, // 45: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	45, // 46: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	46, // 47: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	47, // 48: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	48, // 49: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	49, // 50: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	50, // 51: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	0,  // 52: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
-	1,  // 53: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
-	53, // [53:54] is the sub-list for method output_type
-	52, // [52:53] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	9,  // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
+	3,  // 1: korvel.v1.ServerFrame.hello:type_name -> korvel.v1.Hello
+	10, // 2: korvel.v1.ServerFrame.responses:type_name -> korvel.v1.Response
+	11, // 3: korvel.v1.ServerFrame.group_updates:type_name -> korvel.v1.GroupUpdate
+	12, // 4: korvel.v1.ServerFrame.account_updates:type_name -> korvel.v1.AccountUpdate
+	4,  // 5: korvel.v1.ServerFrame.session_ends:type_name -> korvel.v1.SessionEnd
+	2,  // 6: korvel.v1.ServerFrame.isolation:type_name -> korvel.v1.Isolation
+	13, // 7: korvel.v1.SessionEnd.error:type_name -> korvel.v1.Error
+	14, // 8: korvel.v1.AuthenticateResponse.state:type_name -> korvel.v1.Device.State
+	15, // 9: korvel.v1.Request.send:type_name -> korvel.v1.SendRequest
+	16, // 10: korvel.v1.Request.commit:type_name -> korvel.v1.CommitRequest
+	5,  // 11: korvel.v1.Request.authenticate:type_name -> korvel.v1.AuthenticateRequest
+	7,  // 12: korvel.v1.Request.close_session:type_name -> korvel.v1.CloseSessionRequest
+	17, // 13: korvel.v1.Request.subscribe:type_name -> korvel.v1.SubscribeRequest
+	8,  // 14: korvel.v1.Request.ping:type_name -> korvel.v1.PingRequest
+	18, // 15: korvel.v1.Request.enrol:type_name -> korvel.v1.EnrolRequest
+	19, // 16: korvel.v1.Request.request_link:type_name -> korvel.v1.RequestLinkRequest
+	20, // 17: korvel.v1.Request.get_link:type_name -> korvel.v1.GetLinkRequest
+	21, // 18: korvel.v1.Request.inner_commit:type_name -> korvel.v1.InnerCommitRequest
+	22, // 19: korvel.v1.Request.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	23, // 20: korvel.v1.Request.get_inner_group:type_name -> korvel.v1.GetInnerGroupRequest
+	24, // 21: korvel.v1.Request.sync_account:type_name -> korvel.v1.SyncAccountRequest
+	25, // 22: korvel.v1.Request.revoke:type_name -> korvel.v1.RevokeRequest
+	26, // 23: korvel.v1.Request.get_revocation:type_name -> korvel.v1.GetRevocationRequest
+	27, // 24: korvel.v1.Request.list_devices:type_name -> korvel.v1.ListDevicesRequest
+	28, // 25: korvel.v1.Request.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	29, // 26: korvel.v1.Request.upload_key_packages:type_name -> korvel.v1.UploadKeyPackagesRequest
+	30, // 27: korvel.v1.Request.claim_key_package:type_name -> korvel.v1.ClaimKeyPackageRequest
+	31, // 28: korvel.v1.Request.count_key_packages:type_name -> korvel.v1.CountKeyPackagesRequest
+	32, // 29: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
+	33, // 30: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
+	34, // 31: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
+	35, // 32: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
+	36, // 33: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
+	37, // 34: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
+	38, // 35: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
+	39, // 36: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	40, // 37: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	13, // 38: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	41, // 39: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	42, // 40: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	6,  // 41: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	12, // 42: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	43, // 43: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	44, // 44: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	45, // 45: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	40, // 46: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	46, // 47: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	47, // 48: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	48, // 49: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	49, // 50: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	50, // 51: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	51, // 52: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	0,  // 53: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
+	1,  // 54: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
+	54, // [54:55] is the sub-list for method output_type
+	53, // [53:54] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -1517,7 +1567,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 	file_proto_korvel_v1_account_proto_init()
 	file_proto_korvel_v1_error_proto_init()
 	file_proto_korvel_v1_group_proto_init()
-	file_proto_korvel_v1_delivery_proto_msgTypes[8].OneofWrappers = []any{
+	file_proto_korvel_v1_delivery_proto_msgTypes[9].OneofWrappers = []any{
 		(*Request_Send)(nil),
 		(*Request_Commit)(nil),
 		(*Request_Authenticate)(nil),
@@ -1547,7 +1597,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_Leave)(nil),
 		(*Request_CancelRejoin)(nil),
 	}
-	file_proto_korvel_v1_delivery_proto_msgTypes[9].OneofWrappers = []any{
+	file_proto_korvel_v1_delivery_proto_msgTypes[10].OneofWrappers = []any{
 		(*Response_Error)(nil),
 		(*Response_Send)(nil),
 		(*Response_Commit)(nil),
@@ -1570,7 +1620,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_delivery_proto_rawDesc), len(file_proto_korvel_v1_delivery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,77 @@
+package transport
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+)
+
+// hedgeDelay is how long a TCP dial runs before the next address is dialled too.
+const hedgeDelay = 300 * time.Millisecond
+
+// dialer cycles through the nodes in an order of its own, so the clients of a lost node spread over
+// all the others.
+type dialer struct {
+	dialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	addresses   []string
+	nextIndex   int
+}
+
+type dialResult struct {
+	address string
+	socket  net.Conn
+	err     error
+}
+
+func newDialer(config Config) *dialer {
+	d := &dialer{dialContext: config.DialContext, addresses: slices.Compact(slices.Sorted(slices.Values(config.Addresses)))}
+	if d.dialContext == nil {
+		d.dialContext = (&net.Dialer{}).DialContext
+	}
+	rand.Shuffle(len(d.addresses), func(i, j int) { d.addresses[i], d.addresses[j] = d.addresses[j], d.addresses[i] })
+	d.nextIndex = max(0, slices.Index(d.addresses, config.PreferredAddress))
+	return d
+}
+
+// dialNextNode returns the first socket that connects, or the last failure. Only the TCP handshake
+// is hedged, because it costs a busy node almost nothing.
+func (d *dialer) dialNextNode(ctx context.Context) dialResult {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan dialResult, len(d.addresses))
+	startedCount, pendingCount := 0, 0
+	for hedge := time.After(0); ; {
+		select {
+		case <-hedge:
+			d.startDial(ctx, results)
+			if startedCount, pendingCount = startedCount+1, pendingCount+1; startedCount < len(d.addresses) {
+				hedge = time.After(hedgeDelay)
+			}
+		case result := <-results:
+			if pendingCount--; result.err == nil || pendingCount == 0 {
+				d.nextIndex = (slices.Index(d.addresses, result.address) + 1) % len(d.addresses)
+				go closeLateSockets(results, pendingCount)
+				return result
+			}
+		}
+	}
+}
+
+func (d *dialer) startDial(ctx context.Context, results chan<- dialResult) {
+	address := d.addresses[d.nextIndex]
+	d.nextIndex = (d.nextIndex + 1) % len(d.addresses)
+	go func() {
+		socket, err := d.dialContext(ctx, "tcp", address)
+		results <- dialResult{address, socket, err}
+	}()
+}
+
+func closeLateSockets(results <-chan dialResult, count int) {
+	for range count {
+		if result := <-results; result.err == nil {
+			_ = result.socket.Close()
+		}
+	}
+}

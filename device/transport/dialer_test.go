@@ -1,0 +1,48 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"testing"
+	"testing/synctest"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+func TestDialSkipsSilentNodesAndSpreadsClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := Config{Addresses: []string{"lost1", "lost2", "up1", "up2"}, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			if address < "up" {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			socket, _ := net.Pipe()
+			return socket, nil
+		}}
+		counts := map[string]int{}
+		for range 1000 {
+			counts[newDialer(config).dialNextNode(t.Context()).address]++
+		}
+		if len(counts) != 2 || min(counts["up1"], counts["up2"]) < 380 {
+			t.Fatalf("the clients connected to %v, expected about 500 for each live node", counts)
+		}
+	})
+}
+
+func TestClientLeavesIsolatedNodeUnlessAllAreIsolated(t *testing.T) {
+	buildNode := func(code korvelv1.Error_Code, isolation *korvelv1.Isolation) fakeNode {
+		return fakeNode{handleSend: func(*korvelv1.SendRequest) korvelv1.Error_Code { return code }, isolation: isolation}
+	}
+	isolated := buildNode(korvelv1.Error_NOT_FOUND, &korvelv1.Isolation{})
+	for _, other := range []fakeNode{buildNode(korvelv1.Error_UNSPECIFIED, nil), isolated} {
+		config := startFakeNode(t, isolated)
+		config.Addresses = append(config.Addresses, startFakeNode(t, other).Addresses...)
+		for range 8 {
+			client := Dial(config)
+			_, err := client.OpenSession("kofi", testKey, Handler{}).Call(t.Context(), sendRequest)
+			if client.Close(); korvelv1.GetErrorCode(err) != other.handleSend(nil) {
+				t.Fatalf("the call returned %v, expected %v", err, other.handleSend(nil))
+			}
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"errors"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"korvel.example/korvel/internal/pki"
+	"korvel.example/korvel/internal/shard"
+)
+
+func TestConnectionWithoutSessionEnds(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, _ *backend, g *Gateway) {
+		s, unused := connectClient(t, g).openSession("kofi"), connectClient(t, g)
+		if err := <-unused.serveError; !errors.Is(err, errNoSession) {
+			t.Errorf("the connection ended with %v, expected %v", err, errNoSession)
+		}
+		s.expectCode(buildPing(), codeSuccess)
+	})
+}
+
+func TestUnaryCallsReleaseTheInputBudget(t *testing.T) {
+	g := newBackend(t).startGateway(t, Config{})
+	e := startServer(t, g, "grpc")
+	roots, rootsErr := pki.LoadTrust(e.CAFile)
+	channel, err := grpc.NewClient("passthrough:///"+e.Address, grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(&tls.Config{RootCAs: roots})))
+	if err := errors.Join(rootsErr, err); err != nil {
+		t.Fatal(err)
+	}
+	defer channel.Close()
+	request := &grpc_health_v1.HealthCheckRequest{Service: string(make([]byte, 2*freeInputBytes))}
+	if _, err := grpc_health_v1.NewHealthClient(channel).Check(t.Context(), request); status.Code(err) != codes.NotFound {
+		t.Fatalf("the check of an unknown service returned %v", err)
+	}
+	waitUntil(t, "the input budget is released", func() bool { return g.inputBytes.Load() == 0 && g.socketCount.Load() == 1 })
+}
+
+func TestIsolationIsAnnouncedOnlyWhileNoShardAnswers(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		expectAnnouncement := func(client *testClient, expected bool) {
+			t.Helper()
+			if time.Sleep(2 * time.Second); client.isIsolated.Load() != expected {
+				t.Fatalf("isIsolated is %t", !expected)
+			}
+		}
+		first := connectClient(t, g).openSession("kofi").testClient
+		expectAnnouncement(first, false)
+		b.interceptReply.Store(new(func(shard.Request, func()) {}))
+		expectAnnouncement(first, true)
+		first.disconnect()
+		expectAnnouncement(connectClient(t, g), true)
+		b.interceptReply.Store(nil)
+		time.Sleep(time.Second)
+		expectAnnouncement(connectClient(t, g), false)
+	})
+}
