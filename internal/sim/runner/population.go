@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"korvel.example/korvel/device"
@@ -12,13 +13,16 @@ import (
 const (
 	// spareKeyPackageCount is each user's pool of single-use KeyPackages for the measured phase.
 	spareKeyPackageCount = 4
-	minCacheEntries      = 1 << 16
+	// The shared cache must hold the signatures of an organization's KeyPackages, and the commits that
+	// are in flight, whose number grows with the cores.
+	cacheEntriesPerUser, cacheEntriesPerCore = 3, 8192
 )
 
 func (w *worker) joinWorkers(ctx context.Context) error {
 	w.allocateDevices()
 	w.selectGroups()
 	w.countPopulation()
+	w.shared = device.NewShared(cacheEntriesPerUser*min(w.Workload.Population.OrganizationSize, len(w.plan.Users)) + cacheEntriesPerCore*runtime.GOMAXPROCS(0))
 	w.dialSetupClients()
 	return w.runInLockstep(ctx, w.joinBarrier)
 }
@@ -102,7 +106,6 @@ func (w *worker) selectGroups() {
 	}
 }
 
-// countPopulation also sizes the cache that the devices share.
 func (w *worker) countPopulation() {
 	counters := w.metrics.summary.Counters
 	for _, index := range w.localUsers {
@@ -112,7 +115,6 @@ func (w *worker) countPopulation() {
 		counters[report.CounterOnlineDevices] += float64(user.OnlineCount)
 		counters[report.CounterMemberships] += float64(user.GroupCount)
 	}
-	w.shared = device.NewShared(max(minCacheEntries, int(counters[report.CounterMemberships])/4))
 }
 
 // enrolUser enrols the first device and, for an ordinary user, links the others. Of the offline
