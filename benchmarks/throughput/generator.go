@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -17,18 +16,10 @@ const pacingInterval = 500 * time.Microsecond
 type message struct {
 	// id is the index in generator.messages.
 	id, group uint32
-	sequence  uint64
+	// cursor is a sequence that the group had reached before the first attempt.
+	cursor, sequence uint32
 	// scheduled counts from the generator's start. latency counts from scheduled.
 	scheduled, latency time.Duration
-}
-
-// fillPayload writes incompressible bytes that depend only on the message's ID.
-func (m message) fillPayload(payload []byte) []byte {
-	random := rand.NewPCG(uint64(m.id), 1)
-	for offset := 0; offset+8 <= len(payload); offset += 8 {
-		binary.LittleEndian.PutUint64(payload[offset:], random.Uint64())
-	}
-	return payload
 }
 
 // generator draws groups and records the fate of every message. Group g always uses connection
@@ -40,14 +31,16 @@ type generator struct {
 	cumulativeWeights []float64
 	queues            []chan []message
 
-	mutex         sync.Mutex
-	messages      []message
-	inFlightCount int
+	mutex                                        sync.Mutex
+	messages                                     []message
+	cursors                                      []uint32 // by group
+	inFlightCount, acknowledgedCount, retryCount int
 }
 
 func newGenerator(o *options, fail context.CancelCauseFunc) *generator {
 	// The capacity is only address space, and avoids copying the slice during a measurement.
 	g, total := &generator{options: o, fail: fail, start: time.Now(), messages: make([]message, 0, 1<<25)}, 0.0
+	g.cursors = make([]uint32, o.groupCount)
 	for rank := range o.groupCount {
 		total += math.Pow(float64(rank+1), -o.zipfExponent)
 		g.cumulativeWeights = append(g.cumulativeWeights, total)
@@ -73,11 +66,12 @@ func (g *generator) startSenders(ctx context.Context, target system) {
 func (g *generator) resendMessage(id uint64) {
 	g.mutex.Lock()
 	m := g.messages[id]
+	g.retryCount++
 	g.mutex.Unlock()
 	g.queues[int(m.group)%g.connectionCount] <- []message{m}
 }
 
-func (g *generator) recordAcknowledgement(id, sequence uint64) (group uint32) {
+func (g *generator) recordAcknowledgement(id, sequence uint64) {
 	now := time.Since(g.start)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -85,50 +79,64 @@ func (g *generator) recordAcknowledgement(id, sequence uint64) (group uint32) {
 	if m.sequence != 0 || sequence == 0 {
 		g.fail(fmt.Errorf("message %d got sequence %d after %d", id, sequence, m.sequence))
 	}
-	m.sequence, m.latency = sequence, now-m.scheduled
+	m.sequence, m.latency = uint32(sequence), now-m.scheduled
+	g.cursors[m.group] = m.sequence
 	g.inFlightCount--
-	return m.group
+	g.acknowledgedCount++
 }
 
-// runLoad sends for duration and returns the messages once all are acknowledged. With a rate, it is
-// an open loop: a message that maxInFlight holds back keeps its scheduled time.
-func (g *generator) runLoad(ctx context.Context, rate float64, duration time.Duration) ([]message, error) {
-	ctx, cancel := context.WithTimeout(ctx, duration+time.Minute)
-	defer cancel()
-	first, begin := len(g.messages), time.Since(g.start)
-	for ; ctx.Err() == nil; time.Sleep(pacingInterval) {
+// runLoad sends the messages of the interval from begin to end. With a rate, it is an open loop: a
+// message that maxInFlight holds back keeps its scheduled time, until end discards it.
+func (g *generator) runLoad(ctx context.Context, rate float64, begin, end time.Time) {
+	for first := len(g.messages); ctx.Err() == nil && time.Now().Before(end); time.Sleep(pacingInterval) {
 		g.mutex.Lock()
 		now := time.Since(g.start)
 		batches := make([][]message, g.connectionCount)
 		for g.inFlightCount < g.maxInFlight {
 			scheduled := now
 			if rate > 0 {
-				scheduled = begin + time.Duration(float64(len(g.messages)-first)/rate*float64(time.Second))
+				scheduled = begin.Sub(g.start) + time.Duration(float64(len(g.messages)-first)/rate*float64(time.Second))
 			}
-			if scheduled > min(now, begin+duration) {
+			if scheduled > now {
 				break
 			}
 			m := g.drawMessage(scheduled)
 			connection := int(m.group) % g.connectionCount
 			batches[connection] = append(batches[connection], m)
 		}
-		isDone := g.inFlightCount == 0 && now > begin+duration
 		g.mutex.Unlock()
-		if isDone {
-			return g.messages[first:], nil
-		}
 		for connection, batch := range batches {
 			if batch != nil {
 				g.queues[connection] <- batch
 			}
 		}
 	}
-	return nil, context.Cause(ctx)
+}
+
+// collectLatencies waits until the messages with IDs in [first, end) are acknowledged.
+func (g *generator) collectLatencies(ctx context.Context, first, end int) ([]time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	latencies := make([]time.Duration, 0, end-first)
+	for first+len(latencies) < end {
+		g.mutex.Lock()
+		m := g.messages[first+len(latencies)]
+		g.mutex.Unlock()
+		switch {
+		case m.sequence != 0:
+			latencies = append(latencies, m.latency)
+		case ctx.Err() != nil:
+			return nil, fmt.Errorf("message %d is not acknowledged: %w", m.id, context.Cause(ctx))
+		default:
+			time.Sleep(pacingInterval)
+		}
+	}
+	return latencies, nil
 }
 
 func (g *generator) drawMessage(scheduled time.Duration) message {
 	group, _ := slices.BinarySearch(g.cumulativeWeights, rand.Float64()*g.cumulativeWeights[g.groupCount-1])
-	m := message{id: uint32(len(g.messages)), group: uint32(group), scheduled: scheduled}
+	m := message{id: uint32(len(g.messages)), group: uint32(group), cursor: g.cursors[group], scheduled: scheduled}
 	g.messages = append(g.messages, m)
 	g.inFlightCount++
 	return m

@@ -6,54 +6,36 @@ import (
 	"context"
 	"fmt"
 	"log"
-	"math/rand/v2"
 	"os"
 	"slices"
-	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"korvel.example/korvel/benchmarks/internal/client"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/profile"
 	"korvel.example/korvel/mls"
-	"korvel.example/korvel/mls/ciphersuite"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-const (
-	usersPerConnection = 16
-	generationIDBytes  = 32
-	senderDataBytes    = 28
-	// framingBytes is the size of an MLSMessage with a PrivateMessage, less its two ciphertexts.
-	framingBytes = 34
-)
+const usersPerConnection = 16
 
 // korvelSystem uses the public API over TLS. Accounts and groups are real, with one member each.
-// A message is a PrivateMessage whose ciphertexts are random, which a server cannot tell.
 type korvelSystem struct {
 	*options
 	load        *generator
 	cluster     *localcluster.Cluster // nil with -profile
 	profile     profile.Profile
-	generatorID int64 // keeps the user names of several generators apart
-	connections []*korvelConnection
-	groups      []korvelGroup
-	// responses has a channel for each user.
-	responses []chan *korvelv1.Response
-}
-
-type korvelGroup struct {
-	id     []byte
-	cursor atomic.Uint64
+	connections []*client.Connection
+	groupIDs    [][]byte
 }
 
 // connectCluster loads the profile of the running cluster, or starts a local one.
 func (s *korvelSystem) connectCluster(ctx context.Context) (err error) {
 	if s.clientProfilePath != "" {
-		if s.profile, err = profile.Load(s.clientProfilePath); err == nil && (!s.profile.IsDevelopment || len(s.profile.Addresses) == 0) {
-			err = fmt.Errorf("profile %s needs addresses and a development issuer", s.clientProfilePath)
-		}
+		s.profile, err = client.LoadProfile(s.clientProfilePath)
 		return err
 	}
 	s.cluster, err = localcluster.Start(ctx, localcluster.Options{
@@ -68,41 +50,36 @@ func (s *korvelSystem) connectCluster(ctx context.Context) (err error) {
 }
 
 func startKorvel(ctx context.Context, o *options, load *generator) (system, error) {
-	s := &korvelSystem{options: o, load: load, generatorID: rand.Int64(), groups: make([]korvelGroup, o.groupCount)}
+	s := &korvelSystem{options: o, load: load, groupIDs: make([][]byte, o.groupCount)}
 	err := s.connectCluster(ctx)
-	// The random order spreads the connections of several generators over all nodes.
-	nodeOrder := rand.Perm(len(s.profile.Addresses))
-	for index := 0; index < o.connectionCount && err == nil; index++ {
-		err = s.openConnection(ctx, s.profile.Addresses[nodeOrder[index%len(nodeOrder)]])
+	if err == nil {
+		s.connections, err = client.OpenConnections(ctx, client.Config{Profile: s.profile, HandleResponse: s.handleResponse, Fail: load.fail}, o.connectionCount)
 	}
 	if err != nil {
 		return s, err
 	}
-	leaves := make([]mls.LeafOptions, o.connectionCount*usersPerConnection)
-	for range leaves {
-		s.responses = append(s.responses, make(chan *korvelv1.Response, 1))
-	}
-	return s, s.visitGroups(func(c *korvelConnection, index int) (err error) {
-		user := s.getMember(index)
-		if user == index {
-			if leaves[user], err = c.enrolUser(ctx, user); err != nil {
+	leaves := make([]mls.LeafOptions, s.countUsers())
+	return s, s.visitGroups(func(c *client.Connection, index int) (err error) {
+		if index < len(leaves) {
+			if leaves[index], err = c.EnrolUser(ctx, s.getSessionID(index)); err != nil {
 				return err
 			}
 		}
-		s.groups[index].id = ciphersuite.Default().RandomSecret()[:korvelv1.GroupIDBytes]
-		s.groups[index].cursor.Store(1)
-		return c.createGroup(ctx, user, s.groups[index].id, leaves[user])
+		s.groupIDs[index], _, err = c.CreateGroup(ctx, s.getSessionID(index), leaves[index%len(leaves)])
+		return err
 	})
 }
 
-func (s *korvelSystem) getMember(group int) int { return group % len(s.responses) }
+func (s *korvelSystem) countUsers() int { return s.connectionCount * usersPerConnection }
+
+func (s *korvelSystem) getSessionID(group int) uint32 { return uint32(group%s.countUsers() + 1) }
 
 // visitGroups visits the groups of each user in order, and the users concurrently.
-func (s *korvelSystem) visitGroups(visit func(c *korvelConnection, index int) error) error {
+func (s *korvelSystem) visitGroups(visit func(c *client.Connection, index int) error) error {
 	var visitors errgroup.Group
-	for user := range s.responses {
+	for user := range s.countUsers() {
 		visitors.Go(func() (err error) {
-			for index := user; index < s.groupCount && err == nil; index += len(s.responses) {
+			for index := user; index < s.groupCount && err == nil; index += s.countUsers() {
 				err = visit(s.connections[user%s.connectionCount], index)
 			}
 			return err
@@ -112,23 +89,29 @@ func (s *korvelSystem) visitGroups(visit func(c *korvelConnection, index int) er
 }
 
 func (s *korvelSystem) encodeMessage(m message) (encoded, generationID []byte) {
-	payload := m.fillPayload(make([]byte, s.messageBytes-framingBytes))
-	return (&mls.Message{Private: &mls.PrivateMessage{
-		GroupID: s.groups[m.group].id, ContentType: mls.ContentApplication,
-		EncryptedSenderData: payload[:senderDataBytes], Ciphertext: payload[senderDataBytes:],
-	}}).Marshal(), payload[:generationIDBytes]
+	return client.EncodeMessage(s.groupIDs[m.group], 0, uint64(m.id), s.messageBytes)
 }
 
 func (s *korvelSystem) sendMessages(connection int, batch []message) error {
 	requests := make([]*korvelv1.Request, len(batch))
 	for index, m := range batch {
-		send := &korvelv1.SendRequest{AfterSequence: s.groups[m.group].cursor.Load()}
+		send := &korvelv1.SendRequest{AfterSequence: max(uint64(m.cursor), 1)}
 		send.Message, send.GenerationId = s.encodeMessage(m)
 		requests[index] = &korvelv1.Request{
-			Id: uint64(m.id) + 1, SessionId: uint32(s.getMember(int(m.group)) + 1), GroupId: s.groups[m.group].id, Body: &korvelv1.Request_Send{Send: send},
+			Id: uint64(m.id) + 1, SessionId: s.getSessionID(int(m.group)), GroupId: s.groupIDs[m.group], Body: &korvelv1.Request_Send{Send: send},
 		}
 	}
-	return s.connections[connection].sendRequests(requests...)
+	return s.connections[connection].SendRequests(requests...)
+}
+
+func (s *korvelSystem) handleResponse(response *korvelv1.Response) {
+	if refusal := response.GetError(); refusal == nil {
+		s.load.recordAcknowledgement(response.Id-1, response.GetSend().GetSequence())
+	} else if delay := client.GetRetryDelay(refusal); delay > 0 {
+		time.AfterFunc(delay, func() { s.load.resendMessage(response.Id - 1) })
+	} else {
+		s.load.fail(refusal)
+	}
 }
 
 // verifyMessages requires each log to hold exactly the acknowledged messages, at their sequences.
@@ -137,12 +120,12 @@ func (s *korvelSystem) verifyMessages(ctx context.Context, acknowledged []messag
 	for _, m := range acknowledged {
 		logs[m.group] = append(logs[m.group], m.id)
 	}
-	return s.visitGroups(func(c *korvelConnection, index int) error {
+	return s.visitGroups(func(c *client.Connection, index int) error {
 		expected, head := logs[index], uint64(len(logs[index])+1)
 		slices.SortFunc(expected, func(a, b uint32) int { return cmp.Compare(acknowledged[a].sequence, acknowledged[b].sequence) })
 		for len(expected) > 0 {
 			fetch := &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{AfterSequence: head - uint64(len(expected))}}
-			response, err := c.callService(ctx, s.getMember(index), &korvelv1.Request{GroupId: s.groups[index].id, Body: fetch})
+			response, err := c.CallService(ctx, s.getSessionID(index), &korvelv1.Request{GroupId: s.groupIDs[index], Body: fetch})
 			if err != nil {
 				return err
 			}
@@ -151,7 +134,7 @@ func (s *korvelSystem) verifyMessages(ctx context.Context, acknowledged []messag
 			}
 			for _, record := range response.GetFetch().Records {
 				m := acknowledged[expected[0]]
-				if encoded, _ := s.encodeMessage(m); record.Sequence != m.sequence || !bytes.Equal(record.Body, encoded) {
+				if encoded, _ := s.encodeMessage(m); record.Sequence != uint64(m.sequence) || !bytes.Equal(record.Body, encoded) {
 					return fmt.Errorf("record %d of group %d is not message %d", record.Sequence, index, m.id)
 				}
 				expected = expected[1:]
@@ -182,9 +165,6 @@ func (s *korvelSystem) listProcessIDs() (processIDs []int) {
 }
 
 func (s *korvelSystem) Close() error {
-	for _, c := range s.connections {
-		c.client.Close()
-	}
 	if s.cluster == nil {
 		return nil
 	}

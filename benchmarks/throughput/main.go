@@ -9,26 +9,23 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
-	"fmt"
 	"log"
 	"os"
 	"os/signal"
+	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
+	"korvel.example/korvel/benchmarks/internal/client"
 	"korvel.example/korvel/internal/localcluster"
 )
 
-const (
-	nodeCount = 3
-	// phaseGap is the time that -start-time leaves for the last acknowledgements of a phase.
-	phaseGap = 2 * time.Second
-)
+const nodeCount = 3
 
 type options struct {
-	system, rates, executable, profilePath               string
+	rates                                                []float64
+	system, executable, profilePath                      string
 	groupCount, shardCount, connectionCount, maxInFlight int
 	messageBytes, coresPerNode                           int
 	zipfExponent                                         float64
@@ -49,9 +46,9 @@ type system interface {
 func main() {
 	localcluster.RunNodeIfRequested()
 	runNATSServerIfRequested()
-	var o options
+	o := options{rates: []float64{40_000, 0}}
 	flag.StringVar(&o.system, "system", "korvel", "korvel or nats")
-	flag.StringVar(&o.rates, "rates", "40000,0", "messages per second of each phase; 0 is a closed loop")
+	flag.Func("rates", "messages per second of each phase; 0 is a closed loop (default 40000,0)", o.parseRates)
 	flag.IntVar(&o.groupCount, "groups", 100_000, "groups, or NATS subjects")
 	flag.IntVar(&o.shardCount, "shards", 0, "group shards, or NATS streams; 0 is the default of the system")
 	flag.IntVar(&o.connectionCount, "connections", 60, "client connections")
@@ -81,27 +78,16 @@ func (o *options) parseStartTime(text string) error {
 	return o.startTime.UnmarshalText([]byte(text))
 }
 
-// waitForPhase fails if the phase is already due, because the rates of generators that do not
-// overlap cannot be summed.
-func (o *options) waitForPhase(ctx context.Context, phaseIndex int) error {
-	if o.startTime.IsZero() {
-		return nil
+func (o *options) parseRates(text string) error {
+	if err := json.Unmarshal([]byte("["+text+"]"), &o.rates); err != nil || len(o.rates) == 0 || slices.Min(o.rates) < 0 {
+		return errors.New("expected non-negative numbers separated by commas")
 	}
-	delay := time.Until(o.startTime) + time.Duration(phaseIndex)*(o.warmup+o.duration+phaseGap)
-	if delay < 0 {
-		return fmt.Errorf("phase %d is %v behind the schedule of -start-time", phaseIndex, -delay)
-	}
-	select {
-	case <-time.After(delay):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return nil
 }
 
 func runBenchmark(ctx context.Context, o *options) (err error) {
 	start := map[string]func(context.Context, *options, *generator) (system, error){"korvel": startKorvel, "nats": startNATS}[o.system]
-	if start == nil || o.messageBytes < 128 || min(o.groupCount, o.connectionCount, o.maxInFlight, o.coresPerNode) < 1 {
+	if start == nil || o.messageBytes < client.MinMessageBytes || min(o.groupCount, o.connectionCount, o.maxInFlight, o.coresPerNode) < 1 {
 		return errors.New("-system must be korvel or nats, -bytes at least 128, and each count positive")
 	}
 	if o.clientProfilePath != "" && (o.system != "korvel" || o.executable != "" || o.profilePath != "" || o.shardCount != 0) {
@@ -121,21 +107,8 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 		return err
 	}
 	load.startSenders(ctx, target)
-	for phaseIndex, field := range strings.Split(o.rates, ",") {
-		rate, err := strconv.ParseFloat(field, 64)
-		if err != nil {
-			return fmt.Errorf("-rates: %w", err)
-		}
-		if err := o.waitForPhase(ctx, phaseIndex); err != nil {
-			return err
-		}
-		report, err := measurePhase(ctx, load, target, rate)
-		if err != nil {
-			return err
-		}
-		if err := json.NewEncoder(os.Stdout).Encode(report); err != nil {
-			return err
-		}
+	if err := runPhases(ctx, load, target); err != nil {
+		return err
 	}
 	return target.verifyMessages(ctx, load.messages)
 }

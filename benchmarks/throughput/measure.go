@@ -1,26 +1,29 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log"
 	"math"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"korvel.example/korvel/benchmarks/internal/report"
+	"korvel.example/korvel/internal/shard"
 )
 
 type phaseReport struct {
-	System            string  `json:"system"`
-	OfferedRate       float64 `json:"offered_rate"`
-	MessagesPerSecond float64 `json:"messages_per_second"`
-	AckP50            float64 `json:"ack_p50_ms"`
-	AckP99            float64 `json:"ack_p99_ms"`
-	AckMax            float64 `json:"ack_max_ms"`
+	System            string         `json:"system"`
+	PhaseIndex        int            `json:"phase"`
+	OfferedRate       float64        `json:"offered_rate"`
+	MessagesPerSecond float64        `json:"messages_per_second"`
+	Acknowledgement   report.Latency `json:"ack"`
+	RetryCount        int            `json:"retries"`
 	// The server figures are sums over the three processes.
 	ServerCores            float64 `json:"server_cores"`
 	CPUPerMessage          float64 `json:"cpu_us_per_message"`
@@ -28,44 +31,68 @@ type phaseReport struct {
 	GeneratorCores         float64 `json:"generator_cores"`
 }
 
-type resourceUsage struct{ serverSeconds, generatorSeconds, writtenBytes float64 }
-
-func measurePhase(ctx context.Context, load *generator, target system, rate float64) (*phaseReport, error) {
-	if _, err := load.runLoad(ctx, rate, load.warmup); err != nil {
-		return nil, err
-	}
-	if profiled, isKorvel := target.(*korvelSystem); isKorvel && load.profilePath != "" {
-		go profiled.saveProfile(ctx)
-	}
-	start := time.Now()
-	before, beforeErr := readUsage(target.listProcessIDs())
-	messages, loadErr := load.runLoad(ctx, rate, load.duration)
-	after, afterErr := readUsage(target.listProcessIDs())
-	if err := errors.Join(beforeErr, loadErr, afterErr); err != nil || len(messages) == 0 {
-		return nil, errors.Join(fmt.Errorf("the phase with rate %v has no result", rate), err)
-	}
-	seconds, count, latencies := time.Since(start).Seconds(), float64(len(messages)), make([]time.Duration, len(messages))
-	for index, m := range messages {
-		latencies[index] = m.latency
-	}
-	slices.Sort(latencies)
-	getQuantile := func(quantile float64) float64 {
-		return roundToTenth(latencies[int(quantile*(count-1))].Seconds() * 1e3)
-	}
-	serverSeconds := after.serverSeconds - before.serverSeconds
-	return &phaseReport{
-		System: load.system, OfferedRate: rate, MessagesPerSecond: math.Round(count / seconds),
-		AckP50: getQuantile(0.5), AckP99: getQuantile(0.99), AckMax: getQuantile(1),
-		ServerCores: roundToTenth(serverSeconds / seconds), CPUPerMessage: roundToTenth(serverSeconds / count * 1e6),
-		WrittenBytesPerMessage: math.Round((after.writtenBytes - before.writtenBytes) / count),
-		GeneratorCores:         roundToTenth((after.generatorSeconds - before.generatorSeconds) / seconds),
-	}, nil
+// sample holds the counters at one end of a phase.
+type sample struct {
+	time                                          time.Time
+	sentCount, acknowledgedCount, retryCount      int
+	serverSeconds, generatorSeconds, writtenBytes float64
 }
 
-func roundToTenth(value float64) float64 { return math.Round(value*10) / 10 }
+// runPhases follows a fixed schedule with no pause between phases, so generators with the same
+// -start-time measure the same intervals however slow the cluster is. A late generator skips phases.
+func runPhases(ctx context.Context, load *generator, target system) error {
+	var reporters errgroup.Group
+	start := cmp.Or(load.startTime, time.Now())
+	for index, rate := range load.rates {
+		warmupStart := start.Add(time.Duration(index) * (load.warmup + load.duration))
+		begin := warmupStart.Add(load.warmup)
+		if time.Since(warmupStart) > time.Second {
+			log.Printf("skipping phase %d, which has already started", index)
+			continue
+		}
+		shard.SleepContext(ctx, time.Until(warmupStart))
+		load.runLoad(ctx, rate, warmupStart, begin)
+		if profiled, isKorvel := target.(*korvelSystem); isKorvel && load.profilePath != "" {
+			go profiled.saveProfile(ctx)
+		}
+		before, beforeErr := takeSample(load, target)
+		load.runLoad(ctx, rate, begin, begin.Add(load.duration))
+		after, afterErr := takeSample(load, target)
+		if err := errors.Join(context.Cause(ctx), beforeErr, afterErr); err != nil {
+			return err
+		}
+		reporters.Go(func() error { return reportPhase(ctx, load, index, before, after) })
+	}
+	err := reporters.Wait()
+	if err == nil {
+		_, err = load.collectLatencies(ctx, 0, len(load.messages))
+	}
+	return err
+}
 
-func readUsage(serverIDs []int) (usage resourceUsage, err error) {
-	for _, processID := range append(serverIDs, os.Getpid()) {
+// reportPhase counts the acknowledgements that arrived in a phase, and the latency of every
+// message that was sent in it.
+func reportPhase(ctx context.Context, load *generator, index int, before, after sample) error {
+	latencies, err := load.collectLatencies(ctx, before.sentCount, after.sentCount)
+	if err != nil {
+		return err
+	}
+	seconds, count := after.time.Sub(before.time).Seconds(), float64(after.acknowledgedCount-before.acknowledgedCount)
+	serverSeconds := after.serverSeconds - before.serverSeconds
+	return report.PrintLine(phaseReport{
+		System: load.system, PhaseIndex: index, OfferedRate: load.rates[index], MessagesPerSecond: math.Round(count / seconds),
+		Acknowledgement: report.SummarizeLatencies(latencies), RetryCount: after.retryCount - before.retryCount,
+		ServerCores: report.RoundFigure(serverSeconds / seconds), CPUPerMessage: report.RoundFigure(serverSeconds / max(count, 1) * 1e6),
+		WrittenBytesPerMessage: math.Round((after.writtenBytes - before.writtenBytes) / max(count, 1)),
+		GeneratorCores:         report.RoundFigure((after.generatorSeconds - before.generatorSeconds) / seconds),
+	})
+}
+
+func takeSample(load *generator, target system) (sample, error) {
+	load.mutex.Lock()
+	usage := sample{time: time.Now(), sentCount: len(load.messages), acknowledgedCount: load.acknowledgedCount, retryCount: load.retryCount}
+	load.mutex.Unlock()
+	for _, processID := range append(target.listProcessIDs(), os.Getpid()) {
 		process, err := procfs.NewProc(processID)
 		if err != nil {
 			return usage, err

@@ -20,6 +20,8 @@ import (
 	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
+
+	"korvel.example/korvel/benchmarks/internal/client"
 )
 
 const (
@@ -163,7 +165,7 @@ func (s *natsSystem) sendMessages(connection int, batch []message) error {
 	payload := make([]byte, s.messageBytes)
 	for _, m := range batch {
 		subject, reply := fmt.Sprintf("s%d.%d", s.locateStream(m), m.group), fmt.Sprintf("ack.%d.%d", connection, m.id)
-		if err := s.connections[connection].PublishRequest(subject, reply, m.fillPayload(payload)); err != nil {
+		if err := s.connections[connection].PublishRequest(subject, reply, client.FillPayload(payload, uint64(m.id))); err != nil {
 			return err
 		}
 	}
@@ -174,8 +176,8 @@ func (s *natsSystem) sendMessages(connection int, batch []message) error {
 func (s *natsSystem) verifyMessages(ctx context.Context, acknowledged []message) error {
 	for index := 0; index < len(acknowledged); index += 1 + len(acknowledged)/natsSampleCount {
 		m := acknowledged[index]
-		stored, err := s.streams[s.locateStream(m)].GetMsg(ctx, m.sequence)
-		if err != nil || !bytes.Equal(stored.Data, m.fillPayload(make([]byte, s.messageBytes))) {
+		stored, err := s.streams[s.locateStream(m)].GetMsg(ctx, uint64(m.sequence))
+		if err != nil || !bytes.Equal(stored.Data, client.FillPayload(make([]byte, s.messageBytes), uint64(m.id))) {
 			return errors.Join(fmt.Errorf("message %d is not stored at sequence %d", m.id, m.sequence), err)
 		}
 	}

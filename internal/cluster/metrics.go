@@ -21,6 +21,7 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit("peer_connections", "Open connections to other nodes.", float64(transport.ConnectionCount))
 	emit("peer_writes_total", "Coalesced writes to other nodes.", float64(transport.WriteCount))
 	emit("peer_sent_bytes_total", "Bytes sent to other nodes.", float64(transport.SentBytes))
+	emit("pacing_period_seconds", "Period at which the node batches its work; 0 under light load.", n.Pacer().GetPeriod().Seconds())
 	if n.host == nil {
 		return
 	}
@@ -39,4 +40,10 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit("shard_installed_snapshots_total", "Snapshots installed on this node.", float64(host.InstalledSnapshotCount))
 	emit("shard_log_syncs_total", "Group commits of the write-ahead log.", float64(host.LogSyncCount))
 	emit("shard_log_sync_seconds_total", "Time spent writing and syncing the write-ahead log.", host.LogSyncDuration.Seconds())
+	store := n.host.GetStoreStatistics()
+	emit("store_bytes", "Size of the replicas' state on disk, without the write-ahead log.", float64(store.LiveBytes))
+	emit("store_read_amplification", "Tables that a point read may consult.", float64(store.ReadAmplification))
+	emit("store_cache_hits_total", "Blocks found in the block cache.", float64(store.CacheHitCount))
+	emit("store_cache_misses_total", "Blocks read from files.", float64(store.CacheMissCount))
+	emit("store_write_stalls_total", "Times that writes waited for a flush or a compaction.", float64(store.WriteStallCount))
 }

@@ -151,6 +151,25 @@ type Statistics struct {
 	LogSyncDuration        time.Duration
 }
 
+// StoreStatistics describes the Pebble store that holds the state of a host's replicas.
+type StoreStatistics struct {
+	LiveBytes uint64
+	// ReadAmplification is the number of tables that a point read may consult.
+	ReadAmplification             int
+	CacheHitCount, CacheMissCount int64
+	// WriteStallCount is how often appliers had to wait for a flush or a compaction.
+	WriteStallCount uint64
+}
+
+// GetStoreStatistics returns the statistics of the store. The host must be open.
+func (h *Host) GetStoreStatistics() StoreStatistics {
+	metrics := h.storage.db.Metrics()
+	return StoreStatistics{
+		LiveBytes: metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize, ReadAmplification: metrics.ReadAmp(),
+		CacheHitCount: metrics.BlockCache.Hits, CacheMissCount: metrics.BlockCache.Misses, WriteStallCount: h.storage.writeStallCount.Load(),
+	}
+}
+
 // GetStatistics returns the current statistics without blocking.
 func (h *Host) GetStatistics() Statistics {
 	c := &h.counters

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -42,6 +43,8 @@ type storage struct {
 	options  *pebble.Options
 	markFile *markFile
 	closers  []io.Closer
+
+	writeStallCount atomic.Uint64
 }
 
 // recoveredReplica is a replica as found on disk.
@@ -135,6 +138,7 @@ func (s *storage) openState(fail func(error)) error {
 		return err
 	}
 	s.options = buildPebbleOptions(s.config, fail)
+	s.options.EventListener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { s.writeStallCount.Add(1) }
 	s.db, err = pebble.Open(s.config.getPath(stateDirectoryName), s.options)
 	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
 		if err = s.quarantineEntries(err, stateDirectoryName); err == nil {
