@@ -8,6 +8,8 @@ import (
 	"sync"
 	"weak"
 
+	"korvel.example/korvel/mls/wire"
+
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"korvel.example/korvel/mls/ciphersuite"
@@ -108,7 +110,7 @@ func (c *Cache) verifySignature(suite *ciphersuite.Suite, publicKey []byte, labe
 	if c == nil {
 		return suite.VerifyWithLabel(publicKey, label, content, signature)
 	}
-	domain := append(appendUint16(make([]byte, 0, 32), suite.ID()), label...)
+	domain := append(wire.AppendUint16(make([]byte, 0, 32), suite.ID()), label...)
 	_, err := c.signatures.memoize(newCacheKey(domain, publicKey, content, signature), func() (struct{}, error) {
 		return struct{}{}, suite.VerifyWithLabel(publicKey, label, content, signature)
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/mls/ciphersuite"
+	"korvel.example/korvel/mls/wire"
 )
 
 // Capabilities lists what a client supports (RFC 9420 section 7.2).
@@ -35,7 +36,7 @@ func (c *Capabilities) appendTo(dst []byte) []byte {
 	return appendUint16List(dst, c.Credentials)
 }
 
-func readCapabilities(d *decoder) Capabilities {
+func readCapabilities(d *wire.Decoder) Capabilities {
 	return Capabilities{
 		Versions:     readUint16List[uint16](d),
 		CipherSuites: readUint16List[ciphersuite.ID](d),
@@ -97,7 +98,7 @@ type requirements struct {
 // parseRequirements validates the extensions of a GroupContext.
 func parseRequirements(extensions Extensions) (required requirements, err error) {
 	if data, found := extensions.Find(ExtensionRequiredCapabilities); found {
-		if required.RequiredCapabilities, err = parse("required_capabilities", data, readRequiredCapabilities); err != nil {
+		if required.RequiredCapabilities, err = wire.Parse("required_capabilities", data, readRequiredCapabilities); err != nil {
 			return required, err
 		}
 	}

@@ -40,7 +40,7 @@ type UpdatePathNode struct {
 func (c *Commit) Marshal() []byte { return c.appendTo(nil) }
 
 // ParseCommit decodes a commit without validating it.
-func ParseCommit(data []byte) (*Commit, error) { return parse("Commit", data, readCommit) }
+func ParseCommit(data []byte) (*Commit, error) { return wire.Parse("Commit", data, readCommit) }
 
 // estimateSize returns a buffer capacity that usually holds the encoding.
 func (c *Commit) estimateSize() int {
@@ -60,7 +60,7 @@ func (c *Commit) estimateSize() int {
 }
 
 func (c *Commit) appendTo(dst []byte) []byte {
-	dst = appendList(dst, c.Proposals, func(entry ProposalOrRef, dst []byte) []byte {
+	dst = wire.AppendList(dst, c.Proposals, func(entry ProposalOrRef, dst []byte) []byte {
 		if entry.Proposal != nil {
 			return entry.Proposal.appendTo(append(dst, proposalByValue))
 		}
@@ -72,33 +72,33 @@ func (c *Commit) appendTo(dst []byte) []byte {
 	return dst
 }
 
-func readCommit(d *decoder) *Commit {
+func readCommit(d *wire.Decoder) *Commit {
 	commit := &Commit{}
-	d.readList(func() {
-		switch kind := d.readUint8(); kind {
+	d.ReadList(func() {
+		switch kind := d.ReadUint8(); kind {
 		case proposalByValue:
 			commit.Proposals = append(commit.Proposals, ProposalOrRef{Proposal: readProposal(d)})
 		case proposalByReference:
-			commit.Proposals = append(commit.Proposals, ProposalOrRef{Reference: d.readVector()})
+			commit.Proposals = append(commit.Proposals, ProposalOrRef{Reference: d.ReadVector()})
 		default:
-			d.fail(ErrMalformed, "ProposalOrRef type %d", kind)
+			d.Fail(ErrMalformed, "ProposalOrRef type %d", kind)
 		}
 	})
-	if d.readOptional() {
+	if d.ReadOptional() {
 		commit.Path = readUpdatePath(d)
 	}
 	return commit
 }
 
 func (p *UpdatePath) appendTo(dst []byte) []byte {
-	return appendList(p.Leaf.appendTo(dst), p.Nodes, func(node UpdatePathNode, dst []byte) []byte {
+	return wire.AppendList(p.Leaf.appendTo(dst), p.Nodes, func(node UpdatePathNode, dst []byte) []byte {
 		return wire.AppendVector(wire.AppendVector(dst, node.EncryptionKey), node.EncryptedPathSecrets)
 	})
 }
 
-func readUpdatePath(d *decoder) *UpdatePath {
+func readUpdatePath(d *wire.Decoder) *UpdatePath {
 	path := &UpdatePath{Leaf: readLeafNode(d)}
-	d.readList(func() { path.Nodes = append(path.Nodes, UpdatePathNode{d.readVector(), d.readVector()}) })
+	d.ReadList(func() { path.Nodes = append(path.Nodes, UpdatePathNode{d.ReadVector(), d.ReadVector()}) })
 	return path
 }
 
@@ -106,21 +106,21 @@ func appendHPKECiphertext(dst []byte, ciphertext ciphersuite.HPKECiphertext) []b
 	return wire.AppendVector(wire.AppendVector(dst, ciphertext.KEMOutput), ciphertext.Ciphertext)
 }
 
-func readHPKECiphertext(d *decoder) ciphersuite.HPKECiphertext {
-	return ciphersuite.HPKECiphertext{KEMOutput: d.readVector(), Ciphertext: d.readVector()}
+func readHPKECiphertext(d *wire.Decoder) ciphersuite.HPKECiphertext {
+	return ciphersuite.HPKECiphertext{KEMOutput: d.ReadVector(), Ciphertext: d.ReadVector()}
 }
 
 func (n *UpdatePathNode) countCiphertexts() (count int, err error) {
-	d := decoder{input: n.EncryptedPathSecrets}
-	for ; len(d.input) > 0; count++ {
+	d := wire.Decoder{Input: n.EncryptedPathSecrets}
+	for ; len(d.Input) > 0; count++ {
 		readHPKECiphertext(&d)
 	}
-	return count, d.finish("encrypted_path_secret")
+	return count, d.Finish("encrypted_path_secret")
 }
 
 // getCiphertext requires index to be less than the result of countCiphertexts.
 func (n *UpdatePathNode) getCiphertext(index int) ciphersuite.HPKECiphertext {
-	d := decoder{input: n.EncryptedPathSecrets}
+	d := wire.Decoder{Input: n.EncryptedPathSecrets}
 	for range index {
 		readHPKECiphertext(&d)
 	}

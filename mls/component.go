@@ -29,18 +29,18 @@ type Components []ComponentData
 
 // Marshal returns the AppDataDictionary or SafeAAD encoding.
 func (c Components) Marshal() []byte {
-	return appendList(nil, c, func(component ComponentData, dst []byte) []byte {
-		return wire.AppendVector(appendUint16(dst, component.ID), component.Data)
+	return wire.AppendList(nil, c, func(component ComponentData, dst []byte) []byte {
+		return wire.AppendVector(wire.AppendUint16(dst, component.ID), component.Data)
 	})
 }
 
 // ParseComponents decodes an AppDataDictionary or SafeAAD and checks its order.
 func ParseComponents(data []byte) (Components, error) {
-	return parse("component list", data, func(d *decoder) (components Components) {
-		d.readList(func() {
-			component := ComponentData{ComponentID(d.readUint16()), d.readVector()}
+	return wire.Parse("component list", data, func(d *wire.Decoder) (components Components) {
+		d.ReadList(func() {
+			component := ComponentData{ComponentID(d.ReadUint16()), d.ReadVector()}
 			if count := len(components); count > 0 && components[count-1].ID >= component.ID {
-				d.fail(ErrMalformed, "component %#04x is duplicated or out of order", component.ID)
+				d.Fail(ErrMalformed, "component %#04x is duplicated or out of order", component.ID)
 			}
 			components = append(components, component)
 		})
@@ -112,5 +112,5 @@ func (c Components) parseList(id ComponentID) ([]ComponentID, error) {
 	if !found {
 		return nil, nil
 	}
-	return parse("ComponentsList", data, readUint16List[ComponentID])
+	return wire.Parse("ComponentsList", data, readUint16List[ComponentID])
 }

@@ -27,22 +27,22 @@ func NewBasicCredential(identity []byte) Credential {
 }
 
 func (c *Credential) appendTo(dst []byte) []byte {
-	dst = appendUint16(dst, c.Type)
+	dst = wire.AppendUint16(dst, c.Type)
 	if c.Type == CredentialX509 {
-		return appendList(dst, c.Certificates, appendVectorElement)
+		return wire.AppendList(dst, c.Certificates, appendVectorElement)
 	}
 	return wire.AppendVector(dst, c.Identity)
 }
 
-func readCredential(d *decoder) Credential {
-	credential := Credential{Type: CredentialType(d.readUint16())}
+func readCredential(d *wire.Decoder) Credential {
+	credential := Credential{Type: CredentialType(d.ReadUint16())}
 	switch credential.Type {
 	case CredentialBasic:
-		credential.Identity = d.readVector()
+		credential.Identity = d.ReadVector()
 	case CredentialX509:
-		d.readList(func() { credential.Certificates = append(credential.Certificates, d.readVector()) })
+		d.ReadList(func() { credential.Certificates = append(credential.Certificates, d.ReadVector()) })
 	default:
-		d.fail(ErrUnsupported, "credential type %#04x", credential.Type)
+		d.Fail(ErrUnsupported, "credential type %#04x", credential.Type)
 	}
 	return credential
 }

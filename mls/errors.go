@@ -1,11 +1,15 @@
 package mls
 
-import "errors"
+import (
+	"errors"
+
+	"korvel.example/korvel/mls/wire"
+)
 
 // Every error that input can cause wraps one of these values.
 var (
-	ErrMalformed         = errors.New("mls: malformed encoding")
-	ErrUnsupported       = errors.New("mls: unsupported value")
+	ErrMalformed         = wire.ErrMalformed
+	ErrUnsupported       = wire.ErrUnsupported
 	ErrWrongGroup        = errors.New("mls: message for another group")
 	ErrWrongEpoch        = errors.New("mls: message for another epoch")
 	ErrSignature         = errors.New("mls: invalid signature")

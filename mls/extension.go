@@ -61,18 +61,18 @@ func (e Extensions) Marshal() []byte { return e.appendTo(nil) }
 
 // ParseExtensions decodes the output of [Extensions.Marshal].
 func ParseExtensions(data []byte) (Extensions, error) {
-	return parse("extension list", data, readExtensions)
+	return wire.Parse("extension list", data, readExtensions)
 }
 
 func (e Extensions) appendTo(dst []byte) []byte {
-	return appendList(dst, e, func(extension Extension, dst []byte) []byte {
-		return wire.AppendVector(appendUint16(dst, extension.Type), extension.Data)
+	return wire.AppendList(dst, e, func(extension Extension, dst []byte) []byte {
+		return wire.AppendVector(wire.AppendUint16(dst, extension.Type), extension.Data)
 	})
 }
 
-func readExtensions(d *decoder) (extensions Extensions) {
-	d.readList(func() {
-		extensions = append(extensions, Extension{ExtensionType(d.readUint16()), d.readVector()})
+func readExtensions(d *wire.Decoder) (extensions Extensions) {
+	d.ReadList(func() {
+		extensions = append(extensions, Extension{ExtensionType(d.ReadUint16()), d.ReadVector()})
 	})
 	return extensions
 }
@@ -97,7 +97,7 @@ type ExternalSender struct {
 
 // NewExternalSendersExtension returns the external_senders extension of a GroupContext.
 func NewExternalSendersExtension(senders ...ExternalSender) Extension {
-	return Extension{ExtensionExternalSenders, appendList(nil, senders, func(sender ExternalSender, dst []byte) []byte {
+	return Extension{ExtensionExternalSenders, wire.AppendList(nil, senders, func(sender ExternalSender, dst []byte) []byte {
 		return sender.Credential.appendTo(wire.AppendVector(dst, sender.SignatureKey))
 	})}
 }
@@ -108,8 +108,8 @@ func (e Extensions) ExternalSenders() ([]ExternalSender, error) {
 	if !found {
 		return nil, nil
 	}
-	return parse("external_senders", data, func(d *decoder) (senders []ExternalSender) {
-		d.readList(func() { senders = append(senders, ExternalSender{d.readVector(), readCredential(d)}) })
+	return wire.Parse("external_senders", data, func(d *wire.Decoder) (senders []ExternalSender) {
+		d.ReadList(func() { senders = append(senders, ExternalSender{d.ReadVector(), readCredential(d)}) })
 		return senders
 	})
 }
@@ -128,6 +128,6 @@ func NewRequiredCapabilitiesExtension(required RequiredCapabilities) Extension {
 	return Extension{ExtensionRequiredCapabilities, appendUint16List(data, required.Credentials)}
 }
 
-func readRequiredCapabilities(d *decoder) RequiredCapabilities {
+func readRequiredCapabilities(d *wire.Decoder) RequiredCapabilities {
 	return RequiredCapabilities{readUint16List[ExtensionType](d), readUint16List[ProposalType](d), readUint16List[CredentialType](d)}
 }

@@ -64,9 +64,9 @@ func (c *FramedContent) estimateSize() int {
 }
 
 func (c *FramedContent) appendTo(dst []byte) []byte {
-	dst = append(appendUint64(wire.AppendVector(dst, c.GroupID), c.Epoch), byte(c.Sender.Type))
+	dst = append(wire.AppendUint64(wire.AppendVector(dst, c.GroupID), c.Epoch), byte(c.Sender.Type))
 	if c.Sender.hasIndex() {
-		dst = appendUint32(dst, c.Sender.Index)
+		dst = wire.AppendUint32(dst, c.Sender.Index)
 	}
 	return c.appendBody(append(wire.AppendVector(dst, c.AuthenticatedData), byte(c.ContentType)))
 }
@@ -82,36 +82,36 @@ func (c *FramedContent) appendBody(dst []byte) []byte {
 	}
 }
 
-func readContentType(d *decoder) ContentType {
-	contentType := ContentType(d.readUint8())
+func readContentType(d *wire.Decoder) ContentType {
+	contentType := ContentType(d.ReadUint8())
 	if contentType < ContentApplication || contentType > ContentCommit {
-		d.fail(ErrMalformed, "content type %d", contentType)
+		d.Fail(ErrMalformed, "content type %d", contentType)
 	}
 	return contentType
 }
 
-func readFramedContent(d *decoder) FramedContent {
-	content := FramedContent{GroupID: d.readVector(), Epoch: d.readUint64(), Sender: Sender{Type: SenderType(d.readUint8())}}
+func readFramedContent(d *wire.Decoder) FramedContent {
+	content := FramedContent{GroupID: d.ReadVector(), Epoch: d.ReadUint64(), Sender: Sender{Type: SenderType(d.ReadUint8())}}
 	if content.Sender.Type < SenderMember || content.Sender.Type > SenderNewMemberCommit {
-		d.fail(ErrMalformed, "sender type %d", content.Sender.Type)
+		d.Fail(ErrMalformed, "sender type %d", content.Sender.Type)
 	}
 	if content.Sender.hasIndex() {
-		content.Sender.Index = d.readUint32()
+		content.Sender.Index = d.ReadUint32()
 	}
-	content.AuthenticatedData = d.readVector()
+	content.AuthenticatedData = d.ReadVector()
 	content.ContentType = readContentType(d)
 	content.readBody(d)
 	return content
 }
 
-func (c *FramedContent) readBody(d *decoder) {
+func (c *FramedContent) readBody(d *wire.Decoder) {
 	switch c.ContentType {
 	case ContentProposal:
 		c.Proposal = readProposal(d)
 	case ContentCommit:
 		c.Commit = readCommit(d)
 	default:
-		c.Application = d.readVector()
+		c.Application = d.ReadVector()
 	}
 }
 

@@ -24,24 +24,24 @@ func (c *GroupContext) Marshal() []byte { return c.appendTo(make([]byte, 0, 192)
 
 // ParseGroupContext decodes a GroupContext.
 func ParseGroupContext(data []byte) (*GroupContext, error) {
-	return parse("GroupContext", data, func(d *decoder) *GroupContext { return new(readGroupContext(d)) })
+	return wire.Parse("GroupContext", data, func(d *wire.Decoder) *GroupContext { return new(readGroupContext(d)) })
 }
 
 // clone returns a copy that does not retain the buffer that c was decoded from.
 func (c *GroupContext) clone() *GroupContext {
-	return new(readGroupContext(&decoder{input: c.Marshal()}))
+	return new(readGroupContext(&wire.Decoder{Input: c.Marshal()}))
 }
 
 func (c *GroupContext) appendTo(dst []byte) []byte {
-	dst = appendUint16(appendProtocolVersion(dst), c.Suite.ID())
-	dst = appendUint64(wire.AppendVector(dst, c.GroupID), c.Epoch)
+	dst = wire.AppendUint16(appendProtocolVersion(dst), c.Suite.ID())
+	dst = wire.AppendUint64(wire.AppendVector(dst, c.GroupID), c.Epoch)
 	dst = wire.AppendVector(wire.AppendVector(dst, c.TreeHash), c.ConfirmedTranscriptHash)
 	return c.Extensions.appendTo(dst)
 }
 
-func readGroupContext(d *decoder) GroupContext {
-	d.readProtocolVersion()
-	return GroupContext{d.readSuite(), d.readVector(), d.readUint64(), d.readVector(), d.readVector(), readExtensions(d)}
+func readGroupContext(d *wire.Decoder) GroupContext {
+	readProtocolVersion(d)
+	return GroupContext{ciphersuite.Read(d), d.ReadVector(), d.ReadUint64(), d.ReadVector(), d.ReadVector(), readExtensions(d)}
 }
 
 // GroupInfo is a member's signed statement of an epoch (RFC 9420 section 12.4.3).
@@ -63,21 +63,23 @@ func (i *GroupInfo) MarshalCompact() []byte {
 }
 
 // ParseGroupInfo decodes a GroupInfo without validating it.
-func ParseGroupInfo(data []byte) (*GroupInfo, error) { return parse("GroupInfo", data, readGroupInfo) }
+func ParseGroupInfo(data []byte) (*GroupInfo, error) {
+	return wire.Parse("GroupInfo", data, readGroupInfo)
+}
 
 func (i *GroupInfo) marshalTBS() []byte { return i.appendUnsigned(make([]byte, 0, groupInfoSizeHint)) }
 
 func (i *GroupInfo) appendUnsigned(dst []byte) []byte {
 	dst = i.Extensions.appendTo(i.Context.appendTo(dst))
-	return appendUint32(wire.AppendVector(dst, i.ConfirmationTag), i.Signer)
+	return wire.AppendUint32(wire.AppendVector(dst, i.ConfirmationTag), i.Signer)
 }
 
 func (i *GroupInfo) appendTo(dst []byte) []byte {
 	return wire.AppendVector(i.appendUnsigned(dst), i.Signature)
 }
 
-func readGroupInfo(d *decoder) *GroupInfo {
-	return &GroupInfo{readGroupContext(d), readExtensions(d), d.readVector(), LeafIndex(d.readUint32()), d.readVector()}
+func readGroupInfo(d *wire.Decoder) *GroupInfo {
+	return &GroupInfo{readGroupContext(d), readExtensions(d), d.ReadVector(), LeafIndex(d.ReadUint32()), d.ReadVector()}
 }
 
 // ExternalPublicKey returns the key in the external_pub extension, if it is usable.
@@ -86,7 +88,7 @@ func (i *GroupInfo) ExternalPublicKey() ([]byte, error) {
 	if !found {
 		return nil, fmt.Errorf("%w: no external_pub extension", ErrInvalidGroupInfo)
 	}
-	key, err := parse("external_pub", data, (*decoder).readVector)
+	key, err := wire.Parse("external_pub", data, (*wire.Decoder).ReadVector)
 	if err == nil {
 		err = checkPublicKey(i.Context.Suite, "external_pub", key)
 	}

@@ -15,27 +15,27 @@ const groupStateFormatVersion = 0x52
 // retained epoch. Consumed secrets are not included.
 func (g *Group) MarshalState() []byte {
 	dst := g.public.appendState(append(make([]byte, 0, 1024+384*len(g.pastEpochs)), groupStateFormatVersion))
-	dst = wire.AppendVector(wire.AppendVector(appendUint32(dst, g.ownIndex), g.signatureKey.Private), g.signatureKey.Public)
+	dst = wire.AppendVector(wire.AppendVector(wire.AppendUint32(dst, g.ownIndex), g.signatureKey.Private), g.signatureKey.Public)
 	dst = g.schedule.appendTo(appendNodeSecrets(dst, g.privateKeys))
-	return appendList(dst, g.pastEpochs, pastEpoch.appendTo)
+	return wire.AppendList(dst, g.pastEpochs, pastEpoch.appendTo)
 }
 
 // LoadGroup decodes the output of [Group.MarshalState]. It checks that tree has the
 // stored tree hash, but performs no cryptographic operation and loads no subtree.
 func LoadGroup(config *Config, state []byte, tree *Tree) (*Group, error) {
-	return parse("group state", state, func(d *decoder) *Group {
-		d.readFormatVersion(groupStateFormatVersion)
+	return wire.Parse("group state", state, func(d *wire.Decoder) *Group {
+		d.ReadFormatVersion(groupStateFormatVersion)
 		g := readPublicState(d, config, tree).newNonMember()
-		if d.err != nil {
+		if d.Err() != nil {
 			return nil
 		}
-		g.ownIndex = LeafIndex(d.readUint32())
-		g.signatureKey = KeyPair{Private: d.readSecret(), Public: d.readSecret()}
+		g.ownIndex = LeafIndex(d.ReadUint32())
+		g.signatureKey = KeyPair{Private: d.CopyVector(), Public: d.CopyVector()}
 		g.privateKeys = readNodeSecrets(d)
 		g.schedule = readKeySchedule(d, g.suite(), tree.depth)
-		d.readList(func() { g.pastEpochs = append(g.pastEpochs, readPastEpoch(d)) })
+		d.ReadList(func() { g.pastEpochs = append(g.pastEpochs, readPastEpoch(d)) })
 		if err := g.checkPrivateKeyNodes(); err != nil {
-			d.setError(err)
+			d.SetError(err)
 		}
 		return g
 	})
@@ -64,29 +64,29 @@ func (k *keySchedule) appendTo(dst []byte) []byte {
 	return k.exporterTree.appendTo(k.secretTree.appendTo(dst))
 }
 
-func readKeySchedule(d *decoder, suite *ciphersuite.Suite, depth int) keySchedule {
-	if isExpanded := d.readOptional(); !isExpanded {
-		return keySchedule{secrets: bytes.Clone(d.readBytes(suite.HashSize()))}
+func readKeySchedule(d *wire.Decoder, suite *ciphersuite.Suite, depth int) keySchedule {
+	if isExpanded := d.ReadOptional(); !isExpanded {
+		return keySchedule{secrets: bytes.Clone(d.ReadBytes(suite.HashSize()))}
 	}
-	secrets := bytes.Clone(d.readBytes(int(secretKindCount) * suite.HashSize()))
+	secrets := bytes.Clone(d.ReadBytes(int(secretKindCount) * suite.HashSize()))
 	return keySchedule{secrets, readSecretTree(d, suite, depth), readSecretTree(d, suite, exporterTreeDepth)}
 }
 
 func (p pastEpoch) appendTo(dst []byte) []byte {
-	dst = appendUint32(wire.AppendVector(p.context.appendTo(dst), p.senderDataSecret), p.ownIndex)
+	dst = wire.AppendUint32(wire.AppendVector(p.context.appendTo(dst), p.senderDataSecret), p.ownIndex)
 	dst = p.secretTree.appendTo(append(dst, p.treeDepth))
-	return appendList(dst, p.replacedLeaves, func(leaf replacedLeaf, dst []byte) []byte {
-		return wire.AppendVector(appendUint32(dst, leaf.index), leaf.content)
+	return wire.AppendList(dst, p.replacedLeaves, func(leaf replacedLeaf, dst []byte) []byte {
+		return wire.AppendVector(wire.AppendUint32(dst, leaf.index), leaf.content)
 	})
 }
 
-func readPastEpoch(d *decoder) (past pastEpoch) {
+func readPastEpoch(d *wire.Decoder) (past pastEpoch) {
 	context := readGroupContext(d)
-	past.context, past.senderDataSecret, past.ownIndex = context.clone(), d.readSecret(), LeafIndex(d.readUint32())
-	depth := d.readDepth()
+	past.context, past.senderDataSecret, past.ownIndex = context.clone(), d.CopyVector(), LeafIndex(d.ReadUint32())
+	depth := readDepth(d)
 	past.treeDepth, past.secretTree = uint8(depth), readSecretTree(d, context.Suite, depth)
-	d.readList(func() {
-		past.replacedLeaves = append(past.replacedLeaves, replacedLeaf{LeafIndex(d.readUint32()), bytes.Clone(d.readVector())})
+	d.ReadList(func() {
+		past.replacedLeaves = append(past.replacedLeaves, replacedLeaf{LeafIndex(d.ReadUint32()), bytes.Clone(d.ReadVector())})
 	})
 	return past
 }

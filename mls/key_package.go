@@ -62,7 +62,7 @@ func (k *KeyPackage) Marshal() []byte { return wire.AppendVector(k.marshalTBS(),
 
 // ParseKeyPackage decodes a KeyPackage without validating it.
 func ParseKeyPackage(data []byte) (*KeyPackage, error) {
-	return parse("KeyPackage", data, readKeyPackage)
+	return wire.Parse("KeyPackage", data, readKeyPackage)
 }
 
 // Ref returns the KeyPackageRef (RFC 9420 section 5.2).
@@ -79,7 +79,7 @@ func (k *KeyPackage) IsLastResort() bool {
 func (k *KeyPackage) marshalTBS() []byte { return k.appendUnsigned(make([]byte, 0, leafSizeHint+128)) }
 
 func (k *KeyPackage) appendUnsigned(dst []byte) []byte {
-	dst = appendUint16(appendProtocolVersion(dst), k.Suite.ID())
+	dst = wire.AppendUint16(appendProtocolVersion(dst), k.Suite.ID())
 	return k.Extensions.appendTo(k.Leaf.appendTo(wire.AppendVector(dst, k.InitKey)))
 }
 
@@ -87,9 +87,9 @@ func (k *KeyPackage) appendTo(dst []byte) []byte {
 	return wire.AppendVector(k.appendUnsigned(dst), k.Signature)
 }
 
-func readKeyPackage(d *decoder) *KeyPackage {
-	d.readProtocolVersion()
-	return &KeyPackage{d.readSuite(), d.readVector(), readLeafNode(d), readExtensions(d), d.readVector()}
+func readKeyPackage(d *wire.Decoder) *KeyPackage {
+	readProtocolVersion(d)
+	return &KeyPackage{ciphersuite.Read(d), d.ReadVector(), readLeafNode(d), readExtensions(d), d.ReadVector()}
 }
 
 // VerifyKeyPackage applies every check that does not depend on a group: keys,

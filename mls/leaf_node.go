@@ -57,7 +57,7 @@ const leafSizeHint = 640
 func (l *LeafNode) Marshal() []byte { return l.appendTo(make([]byte, 0, leafSizeHint)) }
 
 // ParseLeafNode decodes a leaf without validating it.
-func ParseLeafNode(data []byte) (*LeafNode, error) { return parse("LeafNode", data, readLeafNode) }
+func ParseLeafNode(data []byte) (*LeafNode, error) { return wire.Parse("LeafNode", data, readLeafNode) }
 
 func (l *LeafNode) appendUnsigned(dst []byte) []byte {
 	dst = wire.AppendVector(dst, l.EncryptionKey)
@@ -66,7 +66,7 @@ func (l *LeafNode) appendUnsigned(dst []byte) []byte {
 	dst = append(dst, byte(l.Source))
 	switch l.Source {
 	case LeafSourceKeyPackage:
-		dst = appendUint64(appendUint64(dst, l.Lifetime.NotBefore), l.Lifetime.NotAfter)
+		dst = wire.AppendUint64(wire.AppendUint64(dst, l.Lifetime.NotBefore), l.Lifetime.NotAfter)
 	case LeafSourceCommit:
 		dst = wire.AppendVector(dst, l.ParentHash)
 	case LeafSourceUpdate:
@@ -78,25 +78,25 @@ func (l *LeafNode) appendTo(dst []byte) []byte {
 	return wire.AppendVector(l.appendUnsigned(dst), l.Signature)
 }
 
-func readLeafNode(d *decoder) *LeafNode {
+func readLeafNode(d *wire.Decoder) *LeafNode {
 	leaf := &LeafNode{
-		EncryptionKey: d.readVector(),
-		SignatureKey:  d.readVector(),
+		EncryptionKey: d.ReadVector(),
+		SignatureKey:  d.ReadVector(),
 		Credential:    readCredential(d),
 		Capabilities:  readCapabilities(d),
-		Source:        LeafSource(d.readUint8()),
+		Source:        LeafSource(d.ReadUint8()),
 	}
 	switch leaf.Source {
 	case LeafSourceKeyPackage:
-		leaf.Lifetime = Lifetime{d.readUint64(), d.readUint64()}
+		leaf.Lifetime = Lifetime{d.ReadUint64(), d.ReadUint64()}
 	case LeafSourceCommit:
-		leaf.ParentHash = d.readVector()
+		leaf.ParentHash = d.ReadVector()
 	case LeafSourceUpdate:
 	default:
-		d.fail(ErrMalformed, "leaf_node_source %d", leaf.Source)
+		d.Fail(ErrMalformed, "leaf_node_source %d", leaf.Source)
 	}
 	leaf.Extensions = readExtensions(d)
-	leaf.Signature = d.readVector()
+	leaf.Signature = d.ReadVector()
 	return leaf
 }
 
@@ -106,7 +106,7 @@ func (l *LeafNode) marshalTBS(groupID []byte, index LeafIndex) []byte {
 	if l.Source == LeafSourceKeyPackage {
 		return content
 	}
-	return appendUint32(wire.AppendVector(content, groupID), index)
+	return wire.AppendUint32(wire.AppendVector(content, groupID), index)
 }
 
 // LeafOptions describes a new leaf. A zero field selects the value of the own

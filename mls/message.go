@@ -61,20 +61,20 @@ func newMessageBuffer(format wireFormat, capacity int) []byte {
 }
 
 func appendMessageHeader(dst []byte, format wireFormat) []byte {
-	return appendUint16(appendProtocolVersion(dst), format)
+	return wire.AppendUint16(appendProtocolVersion(dst), format)
 }
 
 // ParseMessage decodes an MLSMessage without validating it. The result aliases data.
-func ParseMessage(data []byte) (*Message, error) { return parse("MLSMessage", data, readMessage) }
+func ParseMessage(data []byte) (*Message, error) { return wire.Parse("MLSMessage", data, readMessage) }
 
-func readMessage(d *decoder) *Message {
-	d.readProtocolVersion()
+func readMessage(d *wire.Decoder) *Message {
+	readProtocolVersion(d)
 	message := &Message{}
-	switch format := wireFormat(d.readUint16()); format {
+	switch format := wireFormat(d.ReadUint16()); format {
 	case wirePublicMessage:
 		message.Public = readPublicMessage(d)
 	case wirePrivateMessage:
-		message.Private = &PrivateMessage{d.readVector(), d.readUint64(), readContentType(d), d.readVector(), d.readVector(), d.readVector()}
+		message.Private = &PrivateMessage{d.ReadVector(), d.ReadUint64(), readContentType(d), d.ReadVector(), d.ReadVector(), d.ReadVector()}
 	case wireWelcome:
 		message.Welcome = readWelcome(d)
 	case wireGroupInfo:
@@ -82,7 +82,7 @@ func readMessage(d *decoder) *Message {
 	case wireKeyPackage:
 		message.KeyPackage = readKeyPackage(d)
 	default:
-		d.fail(ErrUnsupported, "wire format %#04x", format)
+		d.Fail(ErrUnsupported, "wire format %#04x", format)
 	}
 	return message
 }
@@ -104,24 +104,24 @@ func (m *PublicMessage) appendAuthData(dst []byte) []byte {
 	return dst
 }
 
-func (m *PublicMessage) readAuthData(d *decoder) {
-	m.Signature = d.readVector()
+func (m *PublicMessage) readAuthData(d *wire.Decoder) {
+	m.Signature = d.ReadVector()
 	if m.ContentType == ContentCommit {
-		m.ConfirmationTag = d.readVector()
+		m.ConfirmationTag = d.ReadVector()
 	}
 }
 
-func readPublicMessage(d *decoder) *PublicMessage {
+func readPublicMessage(d *wire.Decoder) *PublicMessage {
 	message := &PublicMessage{FramedContent: readFramedContent(d)}
 	message.readAuthData(d)
 	if message.Sender.Type == SenderMember {
-		message.MembershipTag = d.readVector()
+		message.MembershipTag = d.ReadVector()
 	}
 	return message
 }
 
 func (m *PrivateMessage) appendSenderDataAAD(dst []byte) []byte {
-	return append(appendUint64(wire.AppendVector(dst, m.GroupID), m.Epoch), byte(m.ContentType))
+	return append(wire.AppendUint64(wire.AppendVector(dst, m.GroupID), m.Epoch), byte(m.ContentType))
 }
 
 func (m *PrivateMessage) appendContentAAD(dst []byte) []byte {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"korvel.example/korvel/mls/ciphersuite"
+	"korvel.example/korvel/mls/wire"
 )
 
 // EncryptOptions controls the encryption of a PrivateMessage.
@@ -84,7 +85,7 @@ func (k *messageKeys) seal(content *authenticatedContent, options EncryptOptions
 	if message.Ciphertext, err = suite.Seal(key.Key, key.computeGuardedNonce(), message.appendContentAAD(aadBuffer), plaintext); err != nil {
 		return nil, fmt.Errorf("%w: message key: %w", ErrInvalidKey, err)
 	}
-	senderData := append(appendUint32(appendUint32(make([]byte, 0, 12), k.ownIndex), key.Generation), key.reuseGuard[:]...)
+	senderData := append(wire.AppendUint32(wire.AppendUint32(make([]byte, 0, 12), k.ownIndex), key.Generation), key.reuseGuard[:]...)
 	senderKey, senderNonce := deriveSenderDataKey(suite, k.senderDataSecret, message.Ciphertext)
 	if message.EncryptedSenderData, err = suite.Seal(senderKey, senderNonce, message.appendSenderDataAAD(aadBuffer), senderData); err != nil {
 		return nil, fmt.Errorf("%w: sender data key: %w", ErrInvalidKey, err)
@@ -103,10 +104,10 @@ func (k *messageKeys) open(message *PrivateMessage) (_ *authenticatedContent, ke
 	if err != nil {
 		return nil, key, fmt.Errorf("%w: sender data: %w", ErrDecrypt, err)
 	}
-	d := decoder{input: senderData}
-	sender, generation := d.readUint32(), d.readUint32()
-	copy(key.reuseGuard[:], d.readBytes(len(key.reuseGuard)))
-	if err := d.finish("SenderData"); err != nil {
+	d := wire.Decoder{Input: senderData}
+	sender, generation := d.ReadUint32(), d.ReadUint32()
+	copy(key.reuseGuard[:], d.ReadBytes(len(key.reuseGuard)))
+	if err := d.Finish("SenderData"); err != nil {
 		return nil, key, err
 	}
 	err = k.updateRatchet(LeafIndex(sender), message.ContentType, func(r *ratchet) (err error) {
@@ -130,11 +131,11 @@ func (m *PrivateMessage) parseContent(sender uint32, plaintext []byte) (*authent
 		GroupID: m.GroupID, Epoch: m.Epoch, Sender: Sender{SenderMember, sender},
 		AuthenticatedData: m.AuthenticatedData, ContentType: m.ContentType,
 	}}
-	d := decoder{input: plaintext}
+	d := wire.Decoder{Input: plaintext}
 	content.readBody(&d)
 	content.readAuthData(&d)
-	d.input = bytes.TrimLeft(d.input, "\x00")
-	if err := d.finish("PrivateMessageContent"); err != nil {
+	d.Input = bytes.TrimLeft(d.Input, "\x00")
+	if err := d.Finish("PrivateMessageContent"); err != nil {
 		return nil, err
 	}
 	return newAuthenticatedContent(wirePrivateMessage, content), nil

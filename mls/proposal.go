@@ -57,7 +57,7 @@ func NewRemoveProposal(index LeafIndex) *Proposal {
 func (p *Proposal) Marshal() []byte { return p.appendTo(nil) }
 
 // ParseProposal decodes a proposal without validating it.
-func ParseProposal(data []byte) (*Proposal, error) { return parse("Proposal", data, readProposal) }
+func ParseProposal(data []byte) (*Proposal, error) { return wire.Parse("Proposal", data, readProposal) }
 
 // isComplete reports whether p has a known type and the field that the type selects.
 func (p *Proposal) isComplete() bool {
@@ -79,19 +79,19 @@ func (p *Proposal) isComplete() bool {
 }
 
 func (p *Proposal) appendTo(dst []byte) []byte {
-	dst = appendUint16(dst, p.Type)
+	dst = wire.AppendUint16(dst, p.Type)
 	switch p.Type {
 	case ProposalAdd:
 		return p.KeyPackage.appendTo(dst)
 	case ProposalUpdate:
 		return p.Leaf.appendTo(dst)
 	case ProposalRemove:
-		return appendUint32(dst, p.Removed)
+		return wire.AppendUint32(dst, p.Removed)
 	case ProposalPreSharedKey:
 		return p.PSK.appendTo(dst)
 	case ProposalReInit:
-		dst = appendUint16(wire.AppendVector(dst, p.ReInit.GroupID), p.ReInit.Version)
-		return p.ReInit.Extensions.appendTo(appendUint16(dst, p.ReInit.Suite))
+		dst = wire.AppendUint16(wire.AppendVector(dst, p.ReInit.GroupID), p.ReInit.Version)
+		return p.ReInit.Extensions.appendTo(wire.AppendUint16(dst, p.ReInit.Suite))
 	case ProposalExternalInit:
 		return wire.AppendVector(dst, p.KEMOutput)
 	default:
@@ -99,25 +99,25 @@ func (p *Proposal) appendTo(dst []byte) []byte {
 	}
 }
 
-func readProposal(d *decoder) *Proposal {
-	p := &Proposal{Type: ProposalType(d.readUint16())}
+func readProposal(d *wire.Decoder) *Proposal {
+	p := &Proposal{Type: ProposalType(d.ReadUint16())}
 	switch p.Type {
 	case ProposalAdd:
 		p.KeyPackage = readKeyPackage(d)
 	case ProposalUpdate:
 		p.Leaf = readLeafNode(d)
 	case ProposalRemove:
-		p.Removed = LeafIndex(d.readUint32())
+		p.Removed = LeafIndex(d.ReadUint32())
 	case ProposalPreSharedKey:
 		p.PSK = readPreSharedKeyID(d)
 	case ProposalReInit:
-		p.ReInit = &ReInit{d.readVector(), d.readUint16(), ciphersuite.ID(d.readUint16()), readExtensions(d)}
+		p.ReInit = &ReInit{d.ReadVector(), d.ReadUint16(), ciphersuite.ID(d.ReadUint16()), readExtensions(d)}
 	case ProposalExternalInit:
-		p.KEMOutput = d.readVector()
+		p.KEMOutput = d.ReadVector()
 	case ProposalGroupContextExtensions:
 		p.Extensions = readExtensions(d)
 	default:
-		d.fail(ErrUnsupported, "proposal type %#04x", p.Type)
+		d.Fail(ErrUnsupported, "proposal type %#04x", p.Type)
 	}
 	return p
 }

@@ -49,27 +49,27 @@ func (p *PreSharedKeyID) startsGroup() bool {
 
 func (p *PreSharedKeyID) appendTo(dst []byte) []byte {
 	if dst = append(dst, byte(p.Type)); p.Type == PSKResumption {
-		dst = appendUint64(wire.AppendVector(append(dst, byte(p.Usage)), p.GroupID), p.Epoch)
+		dst = wire.AppendUint64(wire.AppendVector(append(dst, byte(p.Usage)), p.GroupID), p.Epoch)
 	} else {
 		dst = wire.AppendVector(dst, p.ID)
 	}
 	return wire.AppendVector(dst, p.Nonce)
 }
 
-func readPreSharedKeyID(d *decoder) *PreSharedKeyID {
-	id := &PreSharedKeyID{Type: PSKType(d.readUint8())}
+func readPreSharedKeyID(d *wire.Decoder) *PreSharedKeyID {
+	id := &PreSharedKeyID{Type: PSKType(d.ReadUint8())}
 	switch id.Type {
 	case PSKExternal:
-		id.ID = d.readVector()
+		id.ID = d.ReadVector()
 	case PSKResumption:
-		id.Usage, id.GroupID, id.Epoch = ResumptionUsage(d.readUint8()), d.readVector(), d.readUint64()
+		id.Usage, id.GroupID, id.Epoch = ResumptionUsage(d.ReadUint8()), d.ReadVector(), d.ReadUint64()
 		if id.Usage < ResumptionApplication || id.Usage > ResumptionBranch {
-			d.fail(ErrMalformed, "resumption PSK usage %d", id.Usage)
+			d.Fail(ErrMalformed, "resumption PSK usage %d", id.Usage)
 		}
 	default:
-		d.fail(ErrUnsupported, "PSK type %d", id.Type)
+		d.Fail(ErrUnsupported, "PSK type %d", id.Type)
 	}
-	id.Nonce = d.readVector()
+	id.Nonce = d.ReadVector()
 	return id
 }
 
@@ -88,7 +88,7 @@ func derivePSKSecret(suite *ciphersuite.Suite, ids []*PreSharedKeyID, lookup PSK
 		if key == nil {
 			return nil, fmt.Errorf("%w: pre-shared key %d of %d", ErrMissingSecret, index+1, len(ids))
 		}
-		label := appendUint16(appendUint16(id.appendTo(nil), uint16(index)), uint16(len(ids)))
+		label := wire.AppendUint16(wire.AppendUint16(id.appendTo(nil), uint16(index)), uint16(len(ids)))
 		secret = suite.Extract(suite.ExpandWithLabel(suite.Extract(zero, key), "derived psk", label, suite.HashSize()), secret)
 	}
 	return secret, nil

@@ -120,8 +120,8 @@ func (p *PublicGroup) verifyGroupInfoSignature(info *GroupInfo) error {
 // ExpandGroupInfo restores a GroupInfo of this epoch from the output of
 // [GroupInfo.MarshalCompact]. It does not verify the result.
 func (p *PublicGroup) ExpandGroupInfo(compact []byte, signer LeafIndex) (*GroupInfo, error) {
-	return parse("compact GroupInfo", compact, func(d *decoder) *GroupInfo {
-		return &GroupInfo{*p.context, readExtensions(d), p.confirmationTag, signer, d.readVector()}
+	return wire.Parse("compact GroupInfo", compact, func(d *wire.Decoder) *GroupInfo {
+		return &GroupInfo{*p.context, readExtensions(d), p.confirmationTag, signer, d.ReadVector()}
 	})
 }
 
@@ -176,19 +176,19 @@ func (p *PublicGroup) appendState(dst []byte) []byte {
 // LoadPublicGroup decodes the output of [PublicGroup.MarshalState]. It checks only
 // that tree has the stored tree hash.
 func LoadPublicGroup(config *Config, state []byte, tree *Tree) (*PublicGroup, error) {
-	return parse("public group state", state, func(d *decoder) *PublicGroup {
-		d.readFormatVersion(publicStateFormatVersion)
+	return wire.Parse("public group state", state, func(d *wire.Decoder) *PublicGroup {
+		d.ReadFormatVersion(publicStateFormatVersion)
 		return readPublicState(d, config, tree)
 	})
 }
 
-func readPublicState(d *decoder, config *Config, tree *Tree) *PublicGroup {
+func readPublicState(d *wire.Decoder, config *Config, tree *Tree) *PublicGroup {
 	context := readGroupContext(d)
 	if err := tree.checkContext(&context); err != nil {
-		d.setError(err)
+		d.SetError(err)
 	}
 	return &PublicGroup{
 		config: config.orDefault(), context: context.clone(), tree: tree,
-		confirmationTag: bytes.Clone(d.readVector()), isReinitialized: d.readOptional(),
+		confirmationTag: bytes.Clone(d.ReadVector()), isReinitialized: d.ReadOptional(),
 	}
 }

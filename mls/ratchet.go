@@ -41,14 +41,14 @@ type leafRatchets [ratchetKindCount]ratchet
 func (l *leafRatchets) encodeNode() secretNode {
 	content := make([]byte, 0, 112)
 	for _, r := range l {
-		content = wire.AppendVector(wire.AppendVector(appendUint32(content, r.generation), r.secret), r.retained)
+		content = wire.AppendVector(wire.AppendVector(wire.AppendUint32(content, r.generation), r.secret), r.retained)
 	}
 	return secretNode{secretTagRatchets, content}
 }
 
-func readLeafRatchets(d *decoder) (ratchets leafRatchets) {
+func readLeafRatchets(d *wire.Decoder) (ratchets leafRatchets) {
 	for kind := range ratchets {
-		ratchets[kind] = ratchet{d.readUint32(), d.readVector(), d.readVector()}
+		ratchets[kind] = ratchet{d.ReadUint32(), d.ReadVector(), d.ReadVector()}
 	}
 	return ratchets
 }
@@ -64,12 +64,12 @@ func computeRetainedKeySize(suite *ciphersuite.Suite) int {
 }
 
 func (k RetainedKey) appendTo(dst []byte) []byte {
-	return append(append(appendUint32(dst, k.Generation), k.Key...), k.Nonce...)
+	return append(append(wire.AppendUint32(dst, k.Generation), k.Key...), k.Nonce...)
 }
 
 func decodeRetainedKey(suite *ciphersuite.Suite, encoding []byte) RetainedKey {
-	d := decoder{input: encoding}
-	return RetainedKey{d.readUint32(), d.readBytes(suite.KeySize()), d.readBytes(suite.NonceSize())}
+	d := wire.Decoder{Input: encoding}
+	return RetainedKey{d.ReadUint32(), d.ReadBytes(suite.KeySize()), d.ReadBytes(suite.NonceSize())}
 }
 
 // ratchet is a sender ratchet. Its slices alias an immutable secretTree, so methods

@@ -46,22 +46,22 @@ func (n secretNode) appendTo(dst []byte) []byte {
 	return wire.AppendVector(append(dst, n.tag), n.content)
 }
 
-func readSecretNode(d *decoder) (n secretNode) {
-	if n.tag = d.readUint8(); n.tag != secretTagParent {
-		n.content = d.readVector()
+func readSecretNode(d *wire.Decoder) (n secretNode) {
+	if n.tag = d.ReadUint8(); n.tag != secretTagParent {
+		n.content = d.ReadVector()
 	}
 	return n
 }
 
 // measureSubtree returns the size of the subtree at the start of encoding.
 func measureSubtree(encoding []byte) int {
-	d := decoder{input: encoding}
+	d := wire.Decoder{Input: encoding}
 	for pendingCount := 1; pendingCount > 0; pendingCount-- {
 		if readSecretNode(&d).tag == secretTagParent {
 			pendingCount += 2
 		}
 	}
-	return len(encoding) - len(d.input)
+	return len(encoding) - len(d.Input)
 }
 
 func newSecretTree(rootSecret []byte) *secretTree {
@@ -92,14 +92,14 @@ func updateEncodedLeaf(suite *ciphersuite.Suite, encoding []byte, level int, lea
 			offset += measureSubtree(encoding[offset:])
 		}
 	}
-	d := decoder{input: encoding[offset:]}
+	d := wire.Decoder{Input: encoding[offset:]}
 	node := readSecretNode(&d)
 	if node.tag == secretTagConsumed {
 		return nil, fmt.Errorf("%w: secret of leaf %d", ErrKeyConsumed, leaf)
 	}
 	// result lacks node, whose position is offset. Each level adds a sibling of node.
 	size, scratch := suite.HashSize(), make([]byte, 0, 128)
-	result := append(append(make([]byte, 0, len(encoding)+(level+1)*(size+4)+12), encoding[:offset]...), d.input...)
+	result := append(append(make([]byte, 0, len(encoding)+(level+1)*(size+4)+12), encoding[:offset]...), d.Input...)
 	for ; level > 0; level-- {
 		side := leaf.side(level)
 		sibling := secretNode{secretTagUnexpanded, suite.ExpandWithLabel(node.content, "tree", childSecretContexts[1-side], size)}
@@ -120,7 +120,7 @@ func (t secretTree) updateRatchet(suite *ciphersuite.Suite, depth int, leaf Leaf
 	next, err := t.updateLeaf(suite, depth, leaf, func(node secretNode) (secretNode, error) {
 		var ratchets leafRatchets
 		if node.tag == secretTagRatchets {
-			ratchets = readLeafRatchets(&decoder{input: node.content})
+			ratchets = readLeafRatchets(&wire.Decoder{Input: node.content})
 		} else {
 			for kind, label := range ratchetLabels {
 				ratchets[kind].secret = suite.DeriveSecret(node.content, label)

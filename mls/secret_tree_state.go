@@ -33,12 +33,12 @@ type SecretTreeState struct {
 }
 
 func (t secretTree) exportState(suite *ciphersuite.Suite, depth int) (state SecretTreeState) {
-	visitSecretNodes(&decoder{input: t.appendTo(nil)}, rootIndex(depth), func(index NodeIndex, node secretNode) {
+	visitSecretNodes(&wire.Decoder{Input: t.appendTo(nil)}, rootIndex(depth), func(index NodeIndex, node secretNode) {
 		switch node.tag {
 		case secretTagUnexpanded:
 			state.Nodes = append(state.Nodes, NodeSecret{index, node.content})
 		case secretTagRatchets:
-			for kind, r := range readLeafRatchets(&decoder{input: node.content}) {
+			for kind, r := range readLeafRatchets(&wire.Decoder{Input: node.content}) {
 				entry := RatchetState{Leaf: index.firstLeaf(), Handshake: ratchetKind(kind) == handshakeRatchet, Generation: r.generation, NextSecret: r.secret}
 				for encoding := range slices.Chunk(r.retained, computeRetainedKeySize(suite)) {
 					entry.Retained = append(entry.Retained, decodeRetainedKey(suite, encoding))
@@ -53,7 +53,7 @@ func (t secretTree) exportState(suite *ciphersuite.Suite, depth int) (state Secr
 }
 
 // visitSecretNodes reads the subtree at index and visits the nodes that have no children.
-func visitSecretNodes(d *decoder, index NodeIndex, visit func(NodeIndex, secretNode)) {
+func visitSecretNodes(d *wire.Decoder, index NodeIndex, visit func(NodeIndex, secretNode)) {
 	if node := readSecretNode(d); node.tag != secretTagParent || index.level() == 0 {
 		visit(index, node)
 	} else {
@@ -89,7 +89,7 @@ func (s SecretTreeState) buildTree(suite *ciphersuite.Suite, depth int) (*secret
 	if remainingCount > 0 {
 		return nil, fmt.Errorf("%w: %d secret tree nodes are out of range or overlap another", ErrMalformed, remainingCount)
 	}
-	return parse("secret tree", encoding, func(d *decoder) *secretTree { return readSecretTree(d, suite, depth) })
+	return wire.Parse("secret tree", encoding, func(d *wire.Decoder) *secretTree { return readSecretTree(d, suite, depth) })
 }
 
 // encodeRatchets returns the node of each leaf that has a ratchet.
@@ -114,17 +114,13 @@ func (s SecretTreeState) encodeRatchets(suite *ciphersuite.Suite) (map[NodeIndex
 }
 
 func appendNodeSecrets(dst []byte, entries []NodeSecret) []byte {
-	return appendList(dst, entries, func(entry NodeSecret, dst []byte) []byte {
-		return wire.AppendVector(appendUint32(dst, entry.Node), entry.Secret)
+	return wire.AppendList(dst, entries, func(entry NodeSecret, dst []byte) []byte {
+		return wire.AppendVector(wire.AppendUint32(dst, entry.Node), entry.Secret)
 	})
 }
 
-// readSecret copies a vector, so that a long-lived secret does not keep the
-// consumed secrets next to it in memory.
-func (d *decoder) readSecret() []byte { return bytes.Clone(d.readVector()) }
-
-func readNodeSecrets(d *decoder) (entries []NodeSecret) {
-	d.readList(func() { entries = append(entries, NodeSecret{NodeIndex(d.readUint32()), d.readSecret()}) })
+func readNodeSecrets(d *wire.Decoder) (entries []NodeSecret) {
+	d.ReadList(func() { entries = append(entries, NodeSecret{NodeIndex(d.ReadUint32()), d.CopyVector()}) })
 	return entries
 }
 
@@ -136,15 +132,15 @@ func (t secretTree) appendTo(dst []byte) []byte {
 }
 
 // readSecretTree checks everything that the methods of secretTree assume.
-func readSecretTree(d *decoder, suite *ciphersuite.Suite, depth int) *secretTree {
-	start := d.input
+func readSecretTree(d *wire.Decoder, suite *ciphersuite.Suite, depth int) *secretTree {
+	start := d.Input
 	visitSecretNodes(d, rootIndex(depth), func(index NodeIndex, node secretNode) {
 		isValid := node.tag == secretTagConsumed || node.tag == secretTagUnexpanded && len(node.content) == suite.HashSize()
 		if node.tag == secretTagRatchets && index.level() == 0 {
-			ratchets, err := parse("ratchets", node.content, readLeafRatchets)
+			ratchets, err := wire.Parse("ratchets", node.content, readLeafRatchets)
 			isValid = err == nil && !slices.ContainsFunc(ratchets[:], func(r ratchet) bool { return len(r.retained)%computeRetainedKeySize(suite) != 0 })
 		}
-		d.requireField(isValid, "secret tree node")
+		d.Require(isValid, "invalid secret tree node")
 	})
-	return &secretTree{encoding: bytes.Clone(d.sliceConsumed(start))}
+	return &secretTree{encoding: bytes.Clone(d.SliceConsumed(start))}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"korvel.example/korvel/mls/ciphersuite"
+	"korvel.example/korvel/mls/wire"
 )
 
 // The tree is large enough to split into pages, and passes through both of its encodings.
@@ -37,7 +38,7 @@ func TestSecretTreeMatchesDirectDerivation(t *testing.T) {
 			case 40:
 				tree = requireValue(tree.exportState(suite, depth).buildTree(suite, depth))
 			case 90:
-				tree = requireValue(parse("secret tree", encoding, func(d *decoder) *secretTree { return readSecretTree(d, suite, depth) }))
+				tree = requireValue(wire.Parse("secret tree", encoding, func(d *wire.Decoder) *secretTree { return readSecretTree(d, suite, depth) }))
 			}
 			requireEqualBytes(t, "restored tree", tree.appendTo(nil), encoding)
 		}

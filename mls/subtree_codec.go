@@ -33,7 +33,7 @@ const (
 )
 
 func (s *subtreeSummary) appendTo(dst []byte) []byte {
-	dst = appendUint32(append(dst, s.hash...), s.memberCount)
+	dst = wire.AppendUint32(append(dst, s.hash...), s.memberCount)
 	return wire.AppendOptional(append(dst, byte(s.usedCredentials), byte(s.unsupportedCredentials)), s.hasPrunedSubtree)
 }
 
@@ -68,16 +68,16 @@ func (w *treeWalker) openChildren(n *treeNode) (children [2]*treeNode) {
 
 // subtreeDecoder decodes the subtree encoding.
 type subtreeDecoder struct {
-	decoder
+	wire.Decoder
 	suite *ciphersuite.Suite
 	// snapshot is set while a snapshot page is decoded.
 	snapshot *snapshotSource
 }
 
-func (d *decoder) readDepth() int {
-	depth := int(d.readUint8())
+func readDepth(d *wire.Decoder) int {
+	depth := int(d.ReadUint8())
 	if depth > maxTreeDepth {
-		d.fail(ErrUnsupported, "tree depth %d exceeds %d", depth, maxTreeDepth)
+		d.Fail(ErrUnsupported, "tree depth %d exceeds %d", depth, maxTreeDepth)
 		return 0
 	}
 	return depth
@@ -85,11 +85,11 @@ func (d *decoder) readDepth() int {
 
 func (d *subtreeDecoder) readSummary(level int) subtreeSummary {
 	summary := subtreeSummary{
-		d.retainBytes(d.readBytes(d.suite.HashSize())), d.readUint32(),
-		credentialSet(d.readUint8()), credentialSet(d.readUint8()), d.readOptional(),
+		d.retainBytes(d.ReadBytes(d.suite.HashSize())), d.ReadUint32(),
+		credentialSet(d.ReadUint8()), credentialSet(d.ReadUint8()), d.ReadOptional(),
 	}
 	if summary.memberCount == 0 || summary.memberCount > 1<<level {
-		d.fail(ErrMalformed, "%d members in a subtree at level %d", summary.memberCount, level)
+		d.Fail(ErrMalformed, "%d members in a subtree at level %d", summary.memberCount, level)
 	}
 	return summary
 }
@@ -112,7 +112,7 @@ func (d *subtreeDecoder) readPrunedStub(level int) *treeNode {
 // readTrustedSubtree decodes a subtree of a snapshot or delta. base is the subtree
 // at the same position in the base tree of a delta.
 func (d *subtreeDecoder) readTrustedSubtree(base *treeNode, level int) *treeNode {
-	switch tag := d.readUint8(); {
+	switch tag := d.ReadUint8(); {
 	case tag == subtreeBlank:
 		return nil
 	case tag == subtreePruned:
@@ -121,24 +121,24 @@ func (d *subtreeDecoder) readTrustedSubtree(base *treeNode, level int) *treeNode
 		return base
 	case tag == subtreePage && d.snapshot != nil:
 		n := &treeNode{subtreeSummary: d.readSummary(level)}
-		n.stub = &subtreeStub{source: d.snapshot, level: level, offset: d.readUint32(), length: d.readUint32()}
+		n.stub = &subtreeStub{source: d.snapshot, level: level, offset: d.ReadUint32(), length: d.ReadUint32()}
 		return n
 	case tag == subtreeInline:
 		n := &treeNode{subtreeSummary: d.readSummary(level)}
-		if n.content = d.retainBytes(d.readVector()); level == 0 {
+		if n.content = d.retainBytes(d.ReadVector()); level == 0 {
 			return n
 		}
 		var w treeWalker
 		baseChildren := w.openChildren(base)
 		if w.err != nil {
-			d.setError(w.err)
+			d.SetError(w.err)
 		}
 		for side, baseChild := range baseChildren {
 			n.children[side] = d.readTrustedSubtree(baseChild, level-1)
 		}
 		return n
 	default:
-		d.fail(ErrMalformed, "subtree tag %d at level %d", tag, level)
+		d.Fail(ErrMalformed, "subtree tag %d at level %d", tag, level)
 		return nil
 	}
 }
@@ -146,9 +146,9 @@ func (d *subtreeDecoder) readTrustedSubtree(base *treeNode, level int) *treeNode
 // finishTree returns the tree under root if decoding succeeded.
 func (d *subtreeDecoder) finishTree(formatName string, config *Config, root *treeNode, depth int) (*Tree, error) {
 	if root == nil {
-		d.fail(ErrMalformed, "tree has no members")
+		d.Fail(ErrMalformed, "tree has no members")
 	}
-	if err := d.finish(formatName); err != nil {
+	if err := d.Finish(formatName); err != nil {
 		return nil, err
 	}
 	return &Tree{config: config.orDefault(), suite: d.suite, root: root, depth: depth}, nil

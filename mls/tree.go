@@ -144,7 +144,7 @@ func (t *Tree) Marshal() ([]byte, error) {
 
 // decodeTree decodes the content of a ratchet_tree extension without validating it.
 func decodeTree(config *Config, suite *ciphersuite.Suite, data []byte) (*Tree, error) {
-	nodes, err := parse("ratchet_tree", data, func(d *decoder) []*treeNode { return readNodeArray(d, config.Cache) })
+	nodes, err := wire.Parse("ratchet_tree", data, func(d *wire.Decoder) []*treeNode { return readNodeArray(d, config.Cache) })
 	if err != nil {
 		return nil, err
 	}
@@ -154,36 +154,36 @@ func decodeTree(config *Config, suite *ciphersuite.Suite, data []byte) (*Tree, e
 	return tree, nil
 }
 
-func readNodeArray(d *decoder, cache *Cache) (nodes []*treeNode) {
-	d.readList(func() {
+func readNodeArray(d *wire.Decoder, cache *Cache) (nodes []*treeNode) {
+	d.ReadList(func() {
 		index := NodeIndex(len(nodes))
 		var node *treeNode
 		if index > 2*rootIndex(maxTreeDepth) {
-			d.fail(ErrUnsupported, "more than %d leaves", MaxLeafCount)
-		} else if d.readOptional() {
-			if nodeType := d.readUint8(); nodeType != nodeTypeAt(index) {
-				d.fail(ErrMalformed, "node %d has type %d", index, nodeType)
+			d.Fail(ErrUnsupported, "more than %d leaves", MaxLeafCount)
+		} else if d.ReadOptional() {
+			if nodeType := d.ReadUint8(); nodeType != nodeTypeAt(index) {
+				d.Fail(ErrMalformed, "node %d has type %d", index, nodeType)
 			}
 			node = readNodeContent(d, cache, index.level())
 		}
 		nodes = append(nodes, node)
 	})
 	if len(nodes) == 0 || nodes[len(nodes)-1] == nil {
-		d.fail(ErrMalformed, "node list is empty or ends in a blank node")
+		d.Fail(ErrMalformed, "node list is empty or ends in a blank node")
 	}
 	return nodes
 }
 
 // readNodeContent checks the syntax of a LeafNode or ParentNode and returns a
 // node without children that holds a copy.
-func readNodeContent(d *decoder, cache *Cache, level int) *treeNode {
-	start := d.input
+func readNodeContent(d *wire.Decoder, cache *Cache, level int) *treeNode {
+	start := d.Input
 	if level == 0 {
 		leaf := readLeafNode(d)
-		return newLeafTreeNode(cache, leaf, d.sliceConsumed(start))
+		return newLeafTreeNode(cache, leaf, d.SliceConsumed(start))
 	}
 	readParentNode(d)
-	return &treeNode{content: slices.Clone(d.sliceConsumed(start))}
+	return &treeNode{content: slices.Clone(d.SliceConsumed(start))}
 }
 
 // linkNodes turns the array representation of the subtree at index into links.

@@ -1,6 +1,10 @@
 package mls
 
-import "bytes"
+import (
+	"bytes"
+
+	"korvel.example/korvel/mls/wire"
+)
 
 // MarshalDelta encodes the nodes of t that base does not have, for trusted
 // storage. Its time and size are proportional to the number of those nodes. The
@@ -28,11 +32,11 @@ func (t *Tree) MarshalDelta(base *Tree) ([]byte, error) {
 // ApplyDelta returns the tree from which delta was encoded with t as its base. It
 // trusts delta, performs no cryptographic operation and does not retain delta.
 func (t *Tree) ApplyDelta(delta []byte) (*Tree, error) {
-	d := &subtreeDecoder{decoder: decoder{input: delta}, suite: t.suite}
-	d.readFormatVersion(deltaFormatVersion)
-	depth := d.readDepth()
-	if baseHash := d.readBytes(t.suite.HashSize()); !bytes.Equal(baseHash, t.Hash()) {
-		d.fail(ErrInvalidTree, "base tree hash %x, expected %x", baseHash, t.Hash())
+	d := &subtreeDecoder{Decoder: wire.Decoder{Input: delta}, suite: t.suite}
+	d.ReadFormatVersion(deltaFormatVersion)
+	depth := readDepth(&d.Decoder)
+	if baseHash := d.ReadBytes(t.suite.HashSize()); !bytes.Equal(baseHash, t.Hash()) {
+		d.Fail(ErrInvalidTree, "base tree hash %x, expected %x", baseHash, t.Hash())
 	}
 	w := t.newWalker()
 	baseRoot := t.alignRoot(w, depth)

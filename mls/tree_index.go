@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"korvel.example/korvel/mls/wire"
 )
 
 // indexedField is a field of a node whose value must be unique in a tree.
@@ -71,7 +73,7 @@ func (n *indexNode) appendEntries(dst []byte) []byte {
 	case n == nil:
 	case n.children == nil:
 		for _, entry := range n.bucket {
-			dst = appendUint64(dst, uint64(entry))
+			dst = wire.AppendUint64(dst, uint64(entry))
 		}
 	default:
 		for _, child := range n.children {
@@ -127,10 +129,10 @@ func (t *Tree) readIndexedFields(n *treeNode, index NodeIndex) (values [indexedF
 	if len(n.content) == 0 {
 		return values
 	}
-	d := decoder{input: n.content}
-	values[fieldEncryptionKey] = d.readVector()
+	d := wire.Decoder{Input: n.content}
+	values[fieldEncryptionKey] = d.ReadVector()
 	if index.level() == 0 {
-		values[fieldSignatureKey] = d.readVector()
+		values[fieldSignatureKey] = d.ReadVector()
 		if t.config.Identity != nil {
 			values[fieldIdentity] = t.config.Identity(readCredential(&d))
 		}

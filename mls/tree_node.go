@@ -74,8 +74,8 @@ func (n *treeNode) encryptionKey() []byte {
 	if len(n.content) == 0 {
 		return nil
 	}
-	d := decoder{input: n.content}
-	return d.readVector()
+	d := wire.Decoder{Input: n.content}
+	return d.ReadVector()
 }
 
 // parentNode is a decoded ParentNode (RFC 9420 section 7.1).
@@ -85,9 +85,9 @@ type parentNode struct {
 	unmergedLeaves []LeafIndex
 }
 
-func readParentNode(d *decoder) parentNode {
-	parent := parentNode{encryptionKey: d.readVector(), parentHash: d.readVector()}
-	d.readList(func() { parent.unmergedLeaves = append(parent.unmergedLeaves, LeafIndex(d.readUint32())) })
+func readParentNode(d *wire.Decoder) parentNode {
+	parent := parentNode{encryptionKey: d.ReadVector(), parentHash: d.ReadVector()}
+	d.ReadList(func() { parent.unmergedLeaves = append(parent.unmergedLeaves, LeafIndex(d.ReadUint32())) })
 	return parent
 }
 
@@ -96,7 +96,7 @@ func (p parentNode) marshal() []byte {
 	dst = wire.AppendVector(wire.AppendVector(dst, p.encryptionKey), p.parentHash)
 	dst = wire.AppendVarint(dst, 4*len(p.unmergedLeaves))
 	for _, leaf := range p.unmergedLeaves {
-		dst = appendUint32(dst, leaf)
+		dst = wire.AppendUint32(dst, leaf)
 	}
 	return dst
 }
@@ -158,9 +158,9 @@ func (w *treeWalker) decodeLeaf(n *treeNode) *LeafNode {
 
 // decodeParent requires n to be a non-blank parent.
 func (w *treeWalker) decodeParent(n *treeNode) parentNode {
-	d := decoder{input: n.content}
+	d := wire.Decoder{Input: n.content}
 	parent := readParentNode(&d)
-	w.setError(d.finish("ParentNode"))
+	w.setError(d.Finish("ParentNode"))
 	return parent
 }
 
@@ -207,7 +207,7 @@ func (w *treeWalker) hashNode(index NodeIndex, content, leftHash, rightHash []by
 	input := append(w.buffer[:0], nodeTypeAt(index))
 	isLeaf := index.level() == 0
 	if isLeaf {
-		input = appendUint32(input, index.firstLeaf())
+		input = wire.AppendUint32(input, index.firstLeaf())
 	}
 	input = append(wire.AppendOptional(input, len(content) > 0), content...)
 	if !isLeaf {

@@ -59,9 +59,9 @@ func (e *prunedEncoder) appendSubtree(dst []byte, n *treeNode, index NodeIndex, 
 // and a [Group] that holds it can only create commits until [Group.WithTree]
 // supplies the complete tree.
 func ParsePrunedTree(config *Config, context *GroupContext, data []byte) (*Tree, error) {
-	d := &subtreeDecoder{decoder: decoder{input: data}, suite: context.Suite}
-	d.readFormatVersion(prunedFormatVersion)
-	depth := d.readDepth()
+	d := &subtreeDecoder{Decoder: wire.Decoder{Input: data}, suite: context.Suite}
+	d.ReadFormatVersion(prunedFormatVersion)
+	depth := readDepth(&d.Decoder)
 	tree, err := d.finishTree("pruned tree", config, d.readUntrustedSubtree(depth), depth)
 	if err != nil {
 		return nil, err
@@ -78,17 +78,17 @@ func ParsePrunedTree(config *Config, context *GroupContext, data []byte) (*Tree,
 }
 
 func (d *subtreeDecoder) readUntrustedSubtree(level int) *treeNode {
-	switch tag := d.readUint8(); tag {
+	switch tag := d.ReadUint8(); tag {
 	case subtreeBlank:
 		return nil
 	case subtreePruned:
 		return d.readPrunedStub(level)
 	case subtreeInline:
 		n := &treeNode{}
-		if content := (decoder{input: d.readVector()}); len(content.input) > 0 || level == 0 {
+		if content := (wire.Decoder{Input: d.ReadVector()}); len(content.Input) > 0 || level == 0 {
 			n = readNodeContent(&content, nil, level)
-			if err := content.finish("tree node"); err != nil {
-				d.setError(err)
+			if err := content.Finish("tree node"); err != nil {
+				d.SetError(err)
 			}
 		}
 		if level == 0 {
@@ -99,7 +99,7 @@ func (d *subtreeDecoder) readUntrustedSubtree(level int) *treeNode {
 		}
 		return n.summarizeChildren()
 	default:
-		d.fail(ErrMalformed, "subtree tag %d at level %d", tag, level)
+		d.Fail(ErrMalformed, "subtree tag %d at level %d", tag, level)
 		return nil
 	}
 }

@@ -36,11 +36,11 @@ func (s *snapshotSource) newDecoder(offset, length int64) (*subtreeDecoder, erro
 	}
 	d := &subtreeDecoder{suite: s.suite, snapshot: s}
 	if s.reader == nil {
-		d.input = s.data[offset : offset+length]
+		d.Input = s.data[offset : offset+length]
 		return d, nil
 	}
-	d.input = make([]byte, length)
-	if _, err := io.ReadFull(io.NewSectionReader(s.reader, offset, length), d.input); err != nil {
+	d.Input = make([]byte, length)
+	if _, err := io.ReadFull(io.NewSectionReader(s.reader, offset, length), d.Input); err != nil {
 		return nil, fmt.Errorf("%w: %d bytes at offset %d: %w", ErrStorage, length, offset, err)
 	}
 	return d, nil
@@ -70,9 +70,9 @@ func (s *subtreeStub) load(expectedHash []byte) (*treeNode, error) {
 	}
 	n := d.readTrustedSubtree(nil, s.level)
 	if n == nil || n.stub != nil || !bytes.Equal(n.hash, expectedHash) {
-		d.fail(ErrMalformed, "page at offset %d is not the subtree with hash %x", s.offset, expectedHash)
+		d.Fail(ErrMalformed, "page at offset %d is not the subtree with hash %x", s.offset, expectedHash)
 	}
-	if err := d.finish("tree snapshot"); err != nil {
+	if err := d.Finish("tree snapshot"); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrStorage, err)
 	}
 	s.loaded.CompareAndSwap(nil, n)
@@ -84,7 +84,7 @@ func (s *subtreeStub) load(expectedHash []byte) (*treeNode, error) {
 func (t *Tree) MarshalSnapshot() ([]byte, error) {
 	w := t.newWalker()
 	snapshot := append(make([]byte, 0, t.MemberCount()*leafSizeHint), snapshotFormatVersion)
-	snapshot = append(appendUint16(snapshot, t.suite.ID()), byte(t.depth))
+	snapshot = append(wire.AppendUint16(snapshot, t.suite.ID()), byte(t.depth))
 	snapshot, err := t.appendStoredIndex(snapshot[:snapshotHeaderSize])
 	if err != nil {
 		return nil, err
@@ -104,7 +104,7 @@ func (t *Tree) MarshalSnapshot() ([]byte, error) {
 				return appendSubtree(page, child, childLevel)
 			}
 			offset, length := writePage(child, childLevel)
-			return appendUint32(appendUint32(child.appendTo(append(page, subtreePage)), offset), length)
+			return wire.AppendUint32(wire.AppendUint32(child.appendTo(append(page, subtreePage)), offset), length)
 		})
 	}
 	rootOffset, _ := writePage(t.root, t.depth)
@@ -133,11 +133,11 @@ func (s *snapshotSource) loadRoot(config *Config) (*Tree, error) {
 	if err != nil {
 		return nil, err
 	}
-	header.readFormatVersion(snapshotFormatVersion)
-	s.suite = header.readSuite()
-	depth, rootOffset := header.readDepth(), int64(header.readUint32())
-	s.indexLength = int64(header.readUint32())
-	if err := header.finish("tree snapshot"); err != nil {
+	header.ReadFormatVersion(snapshotFormatVersion)
+	s.suite = ciphersuite.Read(&header.Decoder)
+	depth, rootOffset := readDepth(&header.Decoder), int64(header.ReadUint32())
+	s.indexLength = int64(header.ReadUint32())
+	if err := header.Finish("tree snapshot"); err != nil {
 		return nil, err
 	}
 	d, err := s.newDecoder(rootOffset, s.size-rootOffset)
@@ -165,15 +165,15 @@ func (t *Tree) readStoredIndex() error {
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(d.readBytes(t.suite.HashSize()), t.Hash()) || d.readOptional() != (t.config.Identity != nil) {
-		d.fail(ErrMalformed, "index of another tree or configuration")
+	if !bytes.Equal(d.ReadBytes(t.suite.HashSize()), t.Hash()) || d.ReadOptional() != (t.config.Identity != nil) {
+		d.Fail(ErrMalformed, "index of another tree or configuration")
 	}
-	entries := make([]indexEntry, len(d.input)/8)
+	entries := make([]indexEntry, len(d.Input)/8)
 	for i := range entries {
-		entries[i] = indexEntry(d.readUint64())
-		d.requireField(entries[i].field() < indexedFieldCount && (i == 0 || entries[i-1] < entries[i]), "index entry")
+		entries[i] = indexEntry(d.ReadUint64())
+		d.Require(entries[i].field() < indexedFieldCount && (i == 0 || entries[i-1] < entries[i]), "invalid index entry")
 	}
-	if err := d.finish("tree snapshot"); err != nil {
+	if err := d.Finish("tree snapshot"); err != nil {
 		return err
 	}
 	t.index.Store(new(indexNode).applyChanges(indexRootShift, nil, entries))

@@ -263,7 +263,7 @@ func TestParseTreeRejectsInvalidTrees(t *testing.T) {
 		"foreign unmerged leaf":  {[]error{ErrInvalidTree}, modifyParent(func(p *parentNode) { p.unmergedLeaves = []LeafIndex{3, 4} })},
 	} {
 		t.Run(name, func(t *testing.T) {
-			nodes := requireValue(parse("ratchet_tree", requireValue(g.follower.Marshal()), func(d *decoder) []*treeNode { return readNodeArray(d, nil) }))
+			nodes := requireValue(wire.Parse("ratchet_tree", requireValue(g.follower.Marshal()), func(d *wire.Decoder) []*treeNode { return readNodeArray(d, nil) }))
 			test.modify(nodes)
 			tree, context := &Tree{suite: g.suite, root: linkNodes(nodes, 7), depth: 3}, *g.server.Context()
 			context.TreeHash = tree.newWalker().hashSubtree(tree.root, 7)

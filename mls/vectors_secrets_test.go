@@ -3,6 +3,8 @@ package mls
 import (
 	"math/bits"
 	"testing"
+
+	"korvel.example/korvel/mls/wire"
 )
 
 func TestVectorsSecretTree(t *testing.T) {
@@ -75,8 +77,8 @@ func TestVectorsPSKSecret(t *testing.T) {
 
 func TestVectorsTranscriptHashes(t *testing.T) {
 	runVectors(t, "transcript-hashes.json", func(t *testing.T, v vectorCase) {
-		content := requireValue(parse("AuthenticatedContent", v.getBytes("authenticated_content"), func(d *decoder) *authenticatedContent {
-			format, message := wireFormat(d.readUint16()), &PublicMessage{FramedContent: readFramedContent(d)}
+		content := requireValue(wire.Parse("AuthenticatedContent", v.getBytes("authenticated_content"), func(d *wire.Decoder) *authenticatedContent {
+			format, message := wireFormat(d.ReadUint16()), &PublicMessage{FramedContent: readFramedContent(d)}
 			message.readAuthData(d)
 			return newAuthenticatedContent(format, message)
 		}))

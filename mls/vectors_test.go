@@ -128,11 +128,11 @@ func TestVectorsMessages(t *testing.T) {
 			v.requireField(t, name, v.getMessage(name).Marshal())
 		}
 		for index, name := range []string{"add", "update", "remove", "pre_shared_key", "re_init", "external_init", "group_context_extensions"} {
-			encoded := append(appendUint16(nil, ProposalType(index+1)), v.getBytes(name+"_proposal")...)
+			encoded := append(wire.AppendUint16(nil, ProposalType(index+1)), v.getBytes(name+"_proposal")...)
 			requireEqualBytes(t, name, requireValue(ParseProposal(encoded)).Marshal(), encoded)
 		}
 		v.requireField(t, "commit", requireValue(ParseCommit(v.getBytes("commit"))).Marshal())
-		v.requireField(t, "group_secrets", requireValue(parse("GroupSecrets", v.getBytes("group_secrets"), readGroupSecrets)).marshal())
+		v.requireField(t, "group_secrets", requireValue(wire.Parse("GroupSecrets", v.getBytes("group_secrets"), readGroupSecrets)).marshal())
 		tree := requireValue(decodeTree(&defaultConfig, ciphersuite.Default(), v.getBytes("ratchet_tree")))
 		v.requireField(t, "ratchet_tree", requireValue(tree.Marshal()))
 	})

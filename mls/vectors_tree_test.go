@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"testing"
+
+	"korvel.example/korvel/mls/wire"
 )
 
 func TestVectorsTreeMath(t *testing.T) {
@@ -95,7 +97,7 @@ func TestVectorsTreeKEM(t *testing.T) {
 		members := newTreeKEMMembers(t, v)
 		for _, update := range v.getList("update_paths") {
 			sender := members[LeafIndex(update.getUint32("sender"))]
-			path := requireValue(parse("UpdatePath", update.getBytes("update_path"), readUpdatePath))
+			path := requireValue(wire.Parse("UpdatePath", update.getBytes("update_path"), readUpdatePath))
 			pathSecrets := decodeField[[]hexBytes](update, "path_secrets")
 			tree := checkUpdatePath(t, members, sender, path, update.getBytes("commit_secret"), func(leaf LeafIndex) []byte { return pathSecrets[leaf] })
 			update.requireField(t, "tree_hash_after", tree.Hash())

@@ -26,19 +26,19 @@ type EncryptedGroupSecrets struct {
 func (w *Welcome) Marshal() []byte { return w.appendTo(nil) }
 
 // ParseWelcome decodes a Welcome.
-func ParseWelcome(data []byte) (*Welcome, error) { return parse("Welcome", data, readWelcome) }
+func ParseWelcome(data []byte) (*Welcome, error) { return wire.Parse("Welcome", data, readWelcome) }
 
 func (w *Welcome) appendTo(dst []byte) []byte {
-	dst = appendList(appendUint16(dst, w.Suite.ID()), w.Secrets, func(entry EncryptedGroupSecrets, dst []byte) []byte {
+	dst = wire.AppendList(wire.AppendUint16(dst, w.Suite.ID()), w.Secrets, func(entry EncryptedGroupSecrets, dst []byte) []byte {
 		return appendHPKECiphertext(wire.AppendVector(dst, entry.NewMember), entry.Ciphertext)
 	})
 	return wire.AppendVector(dst, w.EncryptedGroupInfo)
 }
 
-func readWelcome(d *decoder) *Welcome {
-	w := &Welcome{Suite: d.readSuite()}
-	d.readList(func() { w.Secrets = append(w.Secrets, EncryptedGroupSecrets{d.readVector(), readHPKECiphertext(d)}) })
-	w.EncryptedGroupInfo = d.readVector()
+func readWelcome(d *wire.Decoder) *Welcome {
+	w := &Welcome{Suite: ciphersuite.Read(d)}
+	d.ReadList(func() { w.Secrets = append(w.Secrets, EncryptedGroupSecrets{d.ReadVector(), readHPKECiphertext(d)}) })
+	w.EncryptedGroupInfo = d.ReadVector()
 	return w
 }
 
@@ -63,15 +63,15 @@ func (s groupSecrets) marshal() []byte {
 	if s.pathSecret != nil {
 		dst = wire.AppendVector(dst, s.pathSecret)
 	}
-	return appendList(dst, s.psks, (*PreSharedKeyID).appendTo)
+	return wire.AppendList(dst, s.psks, (*PreSharedKeyID).appendTo)
 }
 
-func readGroupSecrets(d *decoder) groupSecrets {
-	secrets := groupSecrets{joinerSecret: d.readVector()}
-	if d.readOptional() {
-		secrets.pathSecret = d.readVector()
+func readGroupSecrets(d *wire.Decoder) groupSecrets {
+	secrets := groupSecrets{joinerSecret: d.ReadVector()}
+	if d.ReadOptional() {
+		secrets.pathSecret = d.ReadVector()
 	}
-	d.readList(func() { secrets.psks = append(secrets.psks, readPreSharedKeyID(d)) })
+	d.ReadList(func() { secrets.psks = append(secrets.psks, readPreSharedKeyID(d)) })
 	return secrets
 }
 
@@ -127,7 +127,7 @@ func OpenWelcome(welcome *Welcome, keyPackageRef []byte, initKey KeyPair, psks P
 	if err != nil {
 		return nil, fmt.Errorf("%w: group secrets: %w", ErrDecrypt, err)
 	}
-	secrets, err := parse("GroupSecrets", plaintext, readGroupSecrets)
+	secrets, err := wire.Parse("GroupSecrets", plaintext, readGroupSecrets)
 	if err != nil {
 		return nil, err
 	}

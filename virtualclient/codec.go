@@ -1,11 +1,7 @@
 package virtualclient
 
 import (
-	"encoding/binary"
 	"fmt"
-	"slices"
-
-	"golang.org/x/crypto/cryptobyte"
 
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
@@ -15,119 +11,41 @@ import (
 // formatVersion is the first byte of every encoding that the draft does not define.
 const formatVersion = 1
 
-// decoder reads TLS presentation syntax. After the first error every read
-// returns a zero value, so callers check once at the end.
-type decoder struct {
-	input cryptobyte.String
-	err   error
-}
-
-// decode calls read and requires that it consumes all of data.
-func decode[T any](structureName string, data []byte, read func(*decoder) T) (T, error) {
-	d := decoder{input: data}
-	value := read(&d)
-	d.require(d.input.Empty(), "trailing bytes")
-	if d.err != nil {
-		var zero T
-		return zero, fmt.Errorf("%w: %s: %w", ErrMalformed, structureName, d.err)
+// decode is wire.Parse with errors that wrap the ErrMalformed of this package.
+func decode[T any](structureName string, data []byte, read func(*wire.Decoder) T) (T, error) {
+	value, err := wire.Parse(structureName, data, read)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	return value, nil
+	return value, err
 }
 
-func (d *decoder) setError(err error) {
-	if err != nil && d.err == nil {
-		d.err, d.input = err, nil
-	}
-}
+func readLeafIndex(d *wire.Decoder) mls.LeafIndex { return mls.LeafIndex(d.ReadUint32()) }
 
-func (d *decoder) require(condition bool, format string, arguments ...any) {
-	if !condition && d.err == nil {
-		d.setError(fmt.Errorf(format, arguments...))
-	}
-}
-
-func (d *decoder) readUint8() (value uint8) {
-	d.require(d.input.ReadUint8(&value), "truncated uint8")
-	return value
-}
-
-func (d *decoder) readUint32() (value uint32) {
-	d.require(d.input.ReadUint32(&value), "truncated uint32")
-	return value
-}
-
-func (d *decoder) readUint64() (value uint64) {
-	d.require(d.input.ReadUint64(&value), "truncated uint64")
-	return value
-}
-
-func (d *decoder) readLeafIndex() mls.LeafIndex { return mls.LeafIndex(d.readUint32()) }
-
-func (d *decoder) readOptional() (present bool) {
-	d.require(wire.ReadOptional(&d.input, &present), "invalid presence byte")
-	return present
-}
-
-// readVector returns a copy, so that a retained value never keeps the
-// encoding of a deleted secret in memory.
-func (d *decoder) readVector() []byte {
-	var value []byte
-	d.require(wire.ReadVector(&d.input, &value), "invalid vector")
-	return slices.Clone(value)
-}
-
-func (d *decoder) readSecret(size int) []byte {
-	secret := d.readVector()
-	d.require(len(secret) == size, "secret has %d bytes, expected %d", len(secret), size)
+func readSecret(d *wire.Decoder, size int) []byte {
+	secret := d.CopyVector()
+	d.Require(len(secret) == size, "secret has %d bytes, expected %d", len(secret), size)
 	return secret
 }
 
-func (d *decoder) readList(readElement func()) {
-	var body cryptobyte.String
-	d.require(wire.ReadNested(&d.input, &body), "invalid list")
-	remaining := d.input
-	for d.input = body; !d.input.Empty(); {
-		readElement()
-	}
-	if d.err == nil {
-		d.input = remaining
-	}
-}
-
-func (d *decoder) readVersion() {
-	version := d.readUint8()
-	d.require(version == formatVersion, "format version is %d, expected %d", version, formatVersion)
-}
-
-func (d *decoder) readSuite() *ciphersuite.Suite {
-	var id uint16
-	d.require(d.input.ReadUint16(&id), "truncated cipher suite")
-	suite, err := ciphersuite.Lookup(ciphersuite.ID(id))
-	if err != nil {
-		d.setError(err)
-		return innerSuite
-	}
-	return suite
-}
-
-func (d *decoder) readExtensions() mls.Extensions {
+func readExtensions(d *wire.Decoder) mls.Extensions {
 	return readEmbedded(d, func(body []byte) (mls.Extensions, error) {
 		return mls.ParseExtensions(wire.AppendVector(nil, body))
 	})
 }
 
 // readEmbedded reads a vector and decodes its body with parse.
-func readEmbedded[T any](d *decoder, parse func([]byte) (T, error)) (value T) {
-	if body := d.readVector(); d.err == nil {
+func readEmbedded[T any](d *wire.Decoder, parse func([]byte) (T, error)) (value T) {
+	if body := d.CopyVector(); d.Err() == nil {
 		var err error
 		value, err = parse(body)
-		d.setError(err)
+		d.SetError(err)
 	}
 	return value
 }
 
-func readOptionalEmbedded[T any](d *decoder, parse func([]byte) (*T, error)) *T {
-	if !d.readOptional() {
+func readOptionalEmbedded[T any](d *wire.Decoder, parse func([]byte) (*T, error)) *T {
+	if !d.ReadOptional() {
 		return nil
 	}
 	return readEmbedded(d, parse)
@@ -141,12 +59,8 @@ func appendOptionalEmbedded[T any](dst []byte, value *T, marshal func(*T) []byte
 	return wire.AppendVector(dst, marshal(value))
 }
 
-func appendUint32[T ~uint32](dst []byte, value T) []byte {
-	return binary.BigEndian.AppendUint32(dst, uint32(value))
-}
-
 func appendSuite(dst []byte, suite *ciphersuite.Suite) []byte {
-	return binary.BigEndian.AppendUint16(dst, uint16(suite.ID()))
+	return wire.AppendUint16(dst, suite.ID())
 }
 
 func appendVectors(dst []byte, vectors ...[]byte) []byte {
@@ -154,13 +68,4 @@ func appendVectors(dst []byte, vectors ...[]byte) []byte {
 		dst = wire.AppendVector(dst, vector)
 	}
 	return dst
-}
-
-func appendList[T any](dst []byte, elements []T, appendElement func([]byte, T) []byte) []byte {
-	return wire.AppendNested(dst, func(dst []byte) []byte {
-		for _, element := range elements {
-			dst = appendElement(dst, element)
-		}
-		return dst
-	})
 }

@@ -34,10 +34,10 @@ func (e *Epoch) deriveInfoKey(leafEncryptionKey []byte) (key, nonce []byte) {
 
 // buildExtensions returns the extensions of the leaf with the given public key.
 func (info derivationInfo) buildExtensions(leafEncryptionKey []byte) (mls.Extensions, error) {
-	plaintext := appendUint32(appendUint32(nil, info.operation.Leaf), info.operation.Generation)
+	plaintext := wire.AppendUint32(wire.AppendUint32(nil, info.operation.Leaf), info.operation.Generation)
 	switch info.source {
 	case mls.LeafSourceKeyPackage:
-		plaintext = appendUint32(plaintext, info.keyPackageIndex)
+		plaintext = wire.AppendUint32(plaintext, info.keyPackageIndex)
 	case mls.LeafSourceCommit:
 		if plaintext = wire.AppendOptional(plaintext, info.initSecret != nil); info.initSecret != nil {
 			plaintext = wire.AppendVector(plaintext, info.initSecret)
@@ -74,8 +74,8 @@ func findDerivationInfo(leaf *mls.LeafNode) (encryptedDerivationInfo, error) {
 	if !found {
 		return encryptedDerivationInfo{}, fmt.Errorf("%w: DerivationInfo is absent", ErrForeignLeaf)
 	}
-	info, err := decode("DerivationInfo", data, func(d *decoder) encryptedDerivationInfo {
-		return encryptedDerivationInfo{d.readVector(), d.readVector()}
+	info, err := decode("DerivationInfo", data, func(d *wire.Decoder) encryptedDerivationInfo {
+		return encryptedDerivationInfo{d.CopyVector(), d.CopyVector()}
 	})
 	if err != nil {
 		return info, fmt.Errorf("%w: %w", ErrForeignLeaf, err)
@@ -116,7 +116,7 @@ func (k *Keyring) openDerivationInfo(leaf *mls.LeafNode) (derivationInfo, error)
 	if err != nil {
 		return derivationInfo{}, fmt.Errorf("%w: DerivationInfo: %w", ErrForeignLeaf, err)
 	}
-	info, err := decode("DerivationInfoTBE", plaintext, func(d *decoder) derivationInfo {
+	info, err := decode("DerivationInfoTBE", plaintext, func(d *wire.Decoder) derivationInfo {
 		return readDerivationInfo(d, epoch, leaf.Source)
 	})
 	if err != nil {
@@ -125,14 +125,14 @@ func (k *Keyring) openDerivationInfo(leaf *mls.LeafNode) (derivationInfo, error)
 	return info, nil
 }
 
-func readDerivationInfo(d *decoder, epoch *Epoch, source mls.LeafSource) derivationInfo {
-	operation := &Operation{EpochID: epoch.id, Type: OperationLeafNode, Leaf: d.readLeafIndex(), Generation: d.readUint32()}
+func readDerivationInfo(d *wire.Decoder, epoch *Epoch, source mls.LeafSource) derivationInfo {
+	operation := &Operation{EpochID: epoch.id, Type: OperationLeafNode, Leaf: readLeafIndex(d), Generation: d.ReadUint32()}
 	info := derivationInfo{epoch: epoch, operation: operation, source: source}
 	if source == mls.LeafSourceKeyPackage {
-		operation.Type, info.keyPackageIndex = OperationKeyPackage, d.readUint32()
-	} else if source == mls.LeafSourceCommit && d.readOptional() {
-		info.initSecret = d.readVector()
-		d.require(len(info.initSecret) > 0, "external_init_secret is empty")
+		operation.Type, info.keyPackageIndex = OperationKeyPackage, d.ReadUint32()
+	} else if source == mls.LeafSourceCommit && d.ReadOptional() {
+		info.initSecret = d.CopyVector()
+		d.Require(len(info.initSecret) > 0, "external_init_secret is empty")
 	}
 	return info
 }

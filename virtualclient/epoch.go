@@ -1,7 +1,6 @@
 package virtualclient
 
 import (
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/bits"
@@ -102,7 +101,7 @@ func (e *Epoch) deriveOperationSecret(operation *Operation, operationContext []b
 		return nil, err
 	}
 	context := wire.AppendVector(make([]byte, 0, 128), e.id)
-	context = appendUint32(appendUint32(context, operation.Leaf), operation.Generation)
+	context = wire.AppendUint32(wire.AppendUint32(context, operation.Leaf), operation.Generation)
 	context = wire.AppendVector(append(context, byte(operation.Type)), operationContext)
 	return innerSuite.ExpandWithLabel(generationSecret, "vc operation", context, innerSuite.HashSize()), nil
 }
@@ -152,20 +151,20 @@ func (e *Epoch) cloneForTransfer() *Epoch {
 }
 
 // appendRetainedEpoch appends the draft's RetainedVcEpoch.
-func appendRetainedEpoch(dst []byte, e *Epoch) []byte {
-	dst = wire.AppendVector(binary.BigEndian.AppendUint64(dst, e.number), e.id)
+func appendRetainedEpoch(e *Epoch, dst []byte) []byte {
+	dst = wire.AppendVector(wire.AppendUint64(dst, e.number), e.id)
 	dst = appendVectors(e.tree.appendTo(dst), e.encryptionKey, e.generationIDSecret, e.reuseGuardSecret)
-	return binary.BigEndian.AppendUint64(dst, uint64(e.tree.leafCount))
+	return wire.AppendUint64(dst, uint64(e.tree.leafCount))
 }
 
-func readRetainedEpoch(d *decoder) *Epoch {
+func readRetainedEpoch(d *wire.Decoder) *Epoch {
 	const maxLeafCount = 1 << 30
 	size := innerSuite.HashSize()
 	e := &Epoch{keyPackages: map[string]*keyPackageMaterial{}}
-	e.ownIndex, e.number, e.id, e.tree = mls.NoLeaf, d.readUint64(), d.readSecret(size), readOperationTree(d)
-	e.encryptionKey, e.generationIDSecret, e.reuseGuardSecret = d.readSecret(size), d.readSecret(size), d.readSecret(size)
-	leafCount := d.readUint64()
-	d.require(bits.OnesCount64(leafCount) == 1 && leafCount <= maxLeafCount, "invalid leaf count %d", leafCount)
+	e.ownIndex, e.number, e.id, e.tree = mls.NoLeaf, d.ReadUint64(), readSecret(d, size), readOperationTree(d)
+	e.encryptionKey, e.generationIDSecret, e.reuseGuardSecret = readSecret(d, size), readSecret(d, size), readSecret(d, size)
+	leafCount := d.ReadUint64()
+	d.Require(bits.OnesCount64(leafCount) == 1 && leafCount <= maxLeafCount, "invalid leaf count %d", leafCount)
 	e.tree.leafCount = uint32(leafCount)
 	return e
 }
@@ -174,11 +173,11 @@ func appendSigningMaterial(dst []byte, e *Epoch) []byte {
 	return appendVectors(dst, e.signingKey.Private, e.credential)
 }
 
-func readSigningMaterial(d *decoder, e *Epoch) {
-	if seed := d.readSecret(innerSuite.SeedSize()); d.err == nil {
+func readSigningMaterial(d *wire.Decoder, e *Epoch) {
+	if seed := readSecret(d, innerSuite.SeedSize()); d.Err() == nil {
 		e.signingKey = innerSuite.DeriveSigningKey(seed)
 	}
-	if credential := d.readVector(); len(credential) > 0 {
+	if credential := d.CopyVector(); len(credential) > 0 {
 		e.credential = credential
 	}
 }
@@ -187,18 +186,18 @@ func readSigningMaterial(d *decoder, e *Epoch) {
 func (e *Epoch) marshal() []byte {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	out := appendSigningMaterial(appendRetainedEpoch([]byte{formatVersion}, e), e)
-	return appendList(appendUint32(out, e.ownIndex), e.listKeyPackages(), appendStoredKeyPackage)
+	out := appendSigningMaterial(appendRetainedEpoch(e, []byte{formatVersion}), e)
+	return wire.AppendList(wire.AppendUint32(out, e.ownIndex), e.listKeyPackages(), appendStoredKeyPackage)
 }
 
 func parseEpoch(data []byte) (*Epoch, error) {
-	return decode("derivation epoch", data, func(d *decoder) *Epoch {
-		d.readVersion()
+	return decode("derivation epoch", data, func(d *wire.Decoder) *Epoch {
+		d.ReadFormatVersion(formatVersion)
 		e := readRetainedEpoch(d)
 		readSigningMaterial(d, e)
-		e.ownIndex = d.readLeafIndex()
-		d.require(e.ownIndex == mls.NoLeaf || uint32(e.ownIndex) < e.tree.leafCount, "invalid own leaf index %d", e.ownIndex)
-		d.readList(func() {
+		e.ownIndex = readLeafIndex(d)
+		d.Require(e.ownIndex == mls.NoLeaf || uint32(e.ownIndex) < e.tree.leafCount, "invalid own leaf index %d", e.ownIndex)
+		d.ReadList(func() {
 			material := readStoredKeyPackage(d)
 			e.keyPackages[material.ref] = material
 		})

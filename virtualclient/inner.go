@@ -230,14 +230,14 @@ func inspectInnerCommit(summary *mls.CommitSummary) (actions commitActions, err 
 	return actions, nil
 }
 
-func readCommitActions(d *decoder) (actions commitActions) {
-	d.readList(func() {
-		actionType := d.readUint8()
+func readCommitActions(d *wire.Decoder) (actions commitActions) {
+	d.ReadList(func() {
+		actionType := d.ReadUint8()
 		if actionType == actionKeyPackageUpload {
 			actions.uploads = append(actions.uploads, readKeyPackageUpload(d).marshal())
 			return
 		}
-		d.require(actionType == actionNewDerivationEpoch && !actions.startsEpoch, "unknown or repeated action %d", actionType)
+		d.Require(actionType == actionNewDerivationEpoch && !actions.startsEpoch, "unknown or repeated action %d", actionType)
 		actions.startsEpoch = true
 	})
 	return actions

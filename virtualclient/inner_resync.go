@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
+	"korvel.example/korvel/mls/wire"
 )
 
 const (
@@ -87,8 +88,8 @@ func (g *InnerGroup) openResyncSeed(commit *mls.Message) (*mls.LeafSecrets, erro
 	if !found {
 		return nil, fmt.Errorf("%w: a copy of this device replaced its leaf", mls.ErrMissingSecret)
 	}
-	sealed, err := decode("resync seed", data, func(d *decoder) ciphersuite.HPKECiphertext {
-		return ciphersuite.HPKECiphertext{KEMOutput: d.readVector(), Ciphertext: d.readVector()}
+	sealed, err := decode("resync seed", data, func(d *wire.Decoder) ciphersuite.HPKECiphertext {
+		return ciphersuite.HPKECiphertext{KEMOutput: d.CopyVector(), Ciphertext: d.CopyVector()}
 	})
 	if err != nil {
 		return nil, err

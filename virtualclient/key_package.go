@@ -37,7 +37,7 @@ type keyPackageMaterial struct {
 func newKeyPackageMaterial(suite *ciphersuite.Suite, operation *Operation, operationSecret []byte, index uint32) *keyPackageMaterial {
 	return &keyPackageMaterial{
 		suite: suite, leaf: operation.Leaf, generation: operation.Generation, index: index,
-		seed: importSecret(suite, operationSecret, "vc key package seed", appendUint32(appendSuite(nil, suite), index)),
+		seed: importSecret(suite, operationSecret, "vc key package seed", wire.AppendUint32(appendSuite(nil, suite), index)),
 	}
 }
 
@@ -231,18 +231,18 @@ type keyPackageUpload struct {
 }
 
 func (u keyPackageUpload) marshal() []byte {
-	out := appendUint32(appendUint32(wire.AppendVector(nil, u.operation.EpochID), u.operation.Leaf), u.operation.Generation)
-	return appendList(out, u.materials, appendKeyPackageInfo)
+	out := wire.AppendUint32(wire.AppendUint32(wire.AppendVector(nil, u.operation.EpochID), u.operation.Leaf), u.operation.Generation)
+	return wire.AppendList(out, u.materials, appendKeyPackageInfo)
 }
 
-func readKeyPackageUpload(d *decoder) keyPackageUpload {
-	operation := &Operation{EpochID: d.readVector(), Type: OperationKeyPackage, Leaf: d.readLeafIndex(), Generation: d.readUint32()}
+func readKeyPackageUpload(d *wire.Decoder) keyPackageUpload {
+	operation := &Operation{EpochID: d.CopyVector(), Type: OperationKeyPackage, Leaf: readLeafIndex(d), Generation: d.ReadUint32()}
 	upload := keyPackageUpload{operation: operation}
 	seenIndexes := map[uint32]bool{}
-	d.readList(func() {
-		d.require(len(upload.materials) < MaxKeyPackagesPerUpload, "more than %d KeyPackages", MaxKeyPackagesPerUpload)
+	d.ReadList(func() {
+		d.Require(len(upload.materials) < MaxKeyPackagesPerUpload, "more than %d KeyPackages", MaxKeyPackagesPerUpload)
 		material := readKeyPackageInfo(d)
-		d.require(!seenIndexes[material.index], "duplicate key_package_index %d", material.index)
+		d.Require(!seenIndexes[material.index], "duplicate key_package_index %d", material.index)
 		seenIndexes[material.index] = true
 		material.leaf, material.generation = operation.Leaf, operation.Generation
 		upload.materials = append(upload.materials, material)
@@ -250,27 +250,27 @@ func readKeyPackageUpload(d *decoder) keyPackageUpload {
 	return upload
 }
 
-func appendKeyPackageInfo(dst []byte, m *keyPackageMaterial) []byte {
-	dst = appendUint32(appendSuite(wire.AppendVector(dst, []byte(m.ref)), m.suite), m.index)
+func appendKeyPackageInfo(m *keyPackageMaterial, dst []byte) []byte {
+	dst = wire.AppendUint32(appendSuite(wire.AppendVector(dst, []byte(m.ref)), m.suite), m.index)
 	return append(dst, m.extensions.Marshal()...)
 }
 
-func readKeyPackageInfo(d *decoder) *keyPackageMaterial {
-	m := &keyPackageMaterial{ref: string(d.readVector()), suite: d.readSuite(), index: d.readUint32(), extensions: d.readExtensions()}
+func readKeyPackageInfo(d *wire.Decoder) *keyPackageMaterial {
+	m := &keyPackageMaterial{ref: string(d.CopyVector()), suite: ciphersuite.Read(d), index: d.ReadUint32(), extensions: readExtensions(d)}
 	m.checkRef(d)
 	return m
 }
 
-func (m *keyPackageMaterial) checkRef(d *decoder) {
-	d.require(len(m.ref) == m.suite.HashSize(), "KeyPackageRef has %d bytes, expected %d", len(m.ref), m.suite.HashSize())
+func (m *keyPackageMaterial) checkRef(d *wire.Decoder) {
+	d.Require(len(m.ref) == m.suite.HashSize(), "KeyPackageRef has %d bytes, expected %d", len(m.ref), m.suite.HashSize())
 }
 
-func appendStoredKeyPackage(dst []byte, m *keyPackageMaterial) []byte {
-	return wire.AppendVector(appendUint32(appendUint32(appendKeyPackageInfo(dst, m), m.leaf), m.generation), m.seed)
+func appendStoredKeyPackage(m *keyPackageMaterial, dst []byte) []byte {
+	return wire.AppendVector(wire.AppendUint32(wire.AppendUint32(appendKeyPackageInfo(m, dst), m.leaf), m.generation), m.seed)
 }
 
-func readStoredKeyPackage(d *decoder) *keyPackageMaterial {
+func readStoredKeyPackage(d *wire.Decoder) *keyPackageMaterial {
 	m := readKeyPackageInfo(d)
-	m.leaf, m.generation, m.seed = d.readLeafIndex(), d.readUint32(), d.readSecret(m.suite.HashSize())
+	m.leaf, m.generation, m.seed = readLeafIndex(d), d.ReadUint32(), readSecret(d, m.suite.HashSize())
 	return m
 }

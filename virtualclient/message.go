@@ -80,7 +80,7 @@ func (e *Epoch) generateReuseGuard(keyScheduleNonce []byte) (guard [4]byte, err 
 }
 
 func (e *Epoch) deriveGenerationID(group *mls.GroupContext, generation uint32) []byte {
-	context := binary.BigEndian.AppendUint64(wire.AppendVector(nil, group.GroupID), group.Epoch)
-	context = append(appendUint32(context, generation), ratchetApplication)
+	context := wire.AppendUint64(wire.AppendVector(nil, group.GroupID), group.Epoch)
+	context = append(wire.AppendUint32(context, generation), ratchetApplication)
 	return innerSuite.ExpandWithLabel(e.generationIDSecret, "generation id", context, innerSuite.HashSize())
 }

@@ -128,33 +128,33 @@ func (t *operationTree) clone() operationTree {
 
 // appendTo appends the draft's SecretTreeState, which omits the leaf count.
 func (t *operationTree) appendTo(dst []byte) []byte {
-	dst = appendList(dst, slices.Sorted(maps.Keys(t.nodes)), func(dst []byte, node mls.NodeIndex) []byte {
-		return wire.AppendVector(appendUint32(dst, node), t.nodes[node])
+	dst = wire.AppendList(dst, slices.Sorted(maps.Keys(t.nodes)), func(node mls.NodeIndex, dst []byte) []byte {
+		return wire.AppendVector(wire.AppendUint32(dst, node), t.nodes[node])
 	})
-	return appendList(dst, slices.SortedFunc(maps.Keys(t.ratchets), compareRatchetIDs), func(dst []byte, id ratchetID) []byte {
+	return wire.AppendList(dst, slices.SortedFunc(maps.Keys(t.ratchets), compareRatchetIDs), func(id ratchetID, dst []byte) []byte {
 		ratchet := t.ratchets[id]
-		dst = append(appendUint32(dst, id.leaf), ratchetOperation, byte(id.operationType))
-		dst = wire.AppendVector(appendUint32(dst, ratchet.nextGeneration), ratchet.nextSecret)
-		return appendList(dst, slices.Sorted(maps.Keys(ratchet.retained)), func(dst []byte, generation uint32) []byte {
-			return wire.AppendVector(appendUint32(dst, generation), ratchet.retained[generation])
+		dst = append(wire.AppendUint32(dst, id.leaf), ratchetOperation, byte(id.operationType))
+		dst = wire.AppendVector(wire.AppendUint32(dst, ratchet.nextGeneration), ratchet.nextSecret)
+		return wire.AppendList(dst, slices.Sorted(maps.Keys(ratchet.retained)), func(generation uint32, dst []byte) []byte {
+			return wire.AppendVector(wire.AppendUint32(dst, generation), ratchet.retained[generation])
 		})
 	})
 }
 
-func readOperationTree(d *decoder) operationTree {
+func readOperationTree(d *wire.Decoder) operationTree {
 	t := operationTree{nodes: map[mls.NodeIndex][]byte{}, ratchets: map[ratchetID]*operationRatchet{}}
 	size := innerSuite.HashSize()
 	for _, node := range readNodeSecrets(d) {
 		t.nodes[node.Node] = node.Secret
 	}
-	d.readList(func() {
-		leaf, ratchetType := d.readLeafIndex(), d.readUint8()
-		d.require(ratchetType == ratchetOperation, "operation tree has a ratchet of type %d", ratchetType)
-		id := ratchetID{leaf, OperationType(d.readUint8())}
-		ratchet := &operationRatchet{d.readUint32(), d.readSecret(size), map[uint32][]byte{}}
-		d.readList(func() {
-			generation := d.readUint32()
-			ratchet.retained[generation] = d.readSecret(size)
+	d.ReadList(func() {
+		leaf, ratchetType := readLeafIndex(d), d.ReadUint8()
+		d.Require(ratchetType == ratchetOperation, "operation tree has a ratchet of type %d", ratchetType)
+		id := ratchetID{leaf, OperationType(d.ReadUint8())}
+		ratchet := &operationRatchet{d.ReadUint32(), readSecret(d, size), map[uint32][]byte{}}
+		d.ReadList(func() {
+			generation := d.ReadUint32()
+			ratchet.retained[generation] = readSecret(d, size)
 		})
 		t.ratchets[id] = ratchet
 	})

@@ -2,6 +2,7 @@ package virtualclient
 
 import (
 	"korvel.example/korvel/mls"
+	"korvel.example/korvel/mls/wire"
 )
 
 // Marshal returns the stored form of r, which contains private keys.
@@ -11,11 +12,11 @@ func (r *JoinRequest) Marshal() []byte {
 
 // ParseJoinRequest decodes the result of JoinRequest.Marshal.
 func ParseJoinRequest(data []byte) (*JoinRequest, error) {
-	return decode("join request", data, func(d *decoder) *JoinRequest {
-		d.readVersion()
+	return decode("join request", data, func(d *wire.Decoder) *JoinRequest {
+		d.ReadFormatVersion(formatVersion)
 		return &JoinRequest{
 			readEmbedded(d, mls.ParseKeyPackage),
-			&mls.KeyPackageSecrets{InitKey: d.readVector(), EncryptionKey: d.readVector(), SignatureKey: d.readVector()},
+			&mls.KeyPackageSecrets{InitKey: d.CopyVector(), EncryptionKey: d.CopyVector(), SignatureKey: d.CopyVector()},
 		}
 	})
 }
@@ -31,8 +32,8 @@ func (g *InnerGroup) Marshal() ([]byte, error) {
 
 // ParseInnerGroup decodes the result of InnerGroup.Marshal.
 func ParseInnerGroup(data []byte) (*InnerGroup, error) {
-	return decode("inner group", data, func(d *decoder) *InnerGroup {
-		d.readVersion()
+	return decode("inner group", data, func(d *wire.Decoder) *InnerGroup {
+		d.ReadFormatVersion(formatVersion)
 		tree := readEmbedded(d, func(snapshot []byte) (*mls.Tree, error) { return mls.LoadTree(innerConfig, snapshot) })
 		return &InnerGroup{readEmbedded(d, func(state []byte) (*mls.Group, error) { return mls.LoadGroup(innerConfig, state, tree) })}
 	})
@@ -52,8 +53,8 @@ func (t *Transition) Marshal() ([]byte, error) {
 
 // ParseTransition decodes the result of Transition.Marshal.
 func ParseTransition(data []byte) (*Transition, error) {
-	return decode("transition", data, func(d *decoder) *Transition {
-		d.readVersion()
+	return decode("transition", data, func(d *wire.Decoder) *Transition {
+		d.ReadFormatVersion(formatVersion)
 		return &Transition{
 			Inner:     readEmbedded(d, ParseInnerGroup),
 			Epoch:     readOptionalEmbedded(d, parseEpoch),

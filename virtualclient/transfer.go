@@ -1,11 +1,11 @@
 package virtualclient
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"korvel.example/korvel/mls"
+	"korvel.example/korvel/mls/ciphersuite"
 	"korvel.example/korvel/mls/wire"
 )
 
@@ -84,7 +84,7 @@ func (g *InnerGroup) SealTransfer(transfer *Transfer) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return appendVectors(binary.BigEndian.AppendUint64([]byte{formatVersion}, g.group.Epoch()), salt, ciphertext), nil
+	return appendVectors(wire.AppendUint64([]byte{formatVersion}, g.group.Epoch()), salt, ciphertext), nil
 }
 
 // OpenTransfer reverses SealTransfer. It returns mls.ErrWrongEpoch unless g is
@@ -94,9 +94,9 @@ func (g *InnerGroup) OpenTransfer(data []byte) (*Transfer, error) {
 		epoch            uint64
 		salt, ciphertext []byte
 	}
-	sealed, err := decode("sealed transfer", data, func(d *decoder) sealedTransfer {
-		d.readVersion()
-		return sealedTransfer{d.readUint64(), d.readSecret(innerSuite.HashSize()), d.readVector()}
+	sealed, err := decode("sealed transfer", data, func(d *wire.Decoder) sealedTransfer {
+		d.ReadFormatVersion(formatVersion)
+		return sealedTransfer{d.ReadUint64(), readSecret(d, innerSuite.HashSize()), d.CopyVector()}
 	})
 	if err != nil {
 		return nil, err
@@ -138,29 +138,29 @@ func (t *Transfer) marshal() []byte {
 	// private key of each active leaf instead.
 	var retainedOperationSecrets []byte
 	out := appendVectors(nil, t.marshalApplicationMaterial(), activeKeyPackages, retainedMaterial, retainedOperationSecrets)
-	return appendList(appendList(out, t.epochs, appendRetainedEpoch), t.Groups, appendGroupState)
+	return wire.AppendList(wire.AppendList(out, t.epochs, appendRetainedEpoch), t.Groups, appendGroupState)
 }
 
 // parseTransfer decodes a NewEmulatorClientState received in innerEpoch.
 func parseTransfer(data []byte, innerEpoch uint64) (*Transfer, error) {
-	return decode("NewEmulatorClientState", data, func(d *decoder) *Transfer {
+	return decode("NewEmulatorClientState", data, func(d *wire.Decoder) *Transfer {
 		t := &Transfer{}
-		applicationMaterial := d.readVector()
+		applicationMaterial := d.CopyVector()
 		materialsByEpoch := readTransferredKeyPackages(d)
-		d.readVector() // retained_operation_secrets
-		d.readList(func() {
+		d.CopyVector() // retained_operation_secrets
+		d.ReadList(func() {
 			epoch := readRetainedEpoch(d)
-			d.require(epoch.number <= innerEpoch, "derivation epoch %d follows inner epoch %d", epoch.number, innerEpoch)
+			d.Require(epoch.number <= innerEpoch, "derivation epoch %d follows inner epoch %d", epoch.number, innerEpoch)
 			for _, material := range materialsByEpoch[string(epoch.id)] {
 				epoch.keyPackages[material.ref] = material
 			}
 			delete(materialsByEpoch, string(epoch.id))
 			t.epochs = append(t.epochs, epoch)
 		})
-		d.require(len(materialsByEpoch) == 0, "a KeyPackage refers to an absent derivation epoch")
-		d.readList(func() { t.Groups = append(t.Groups, readGroupState(d)) })
+		d.Require(len(materialsByEpoch) == 0, "a KeyPackage refers to an absent derivation epoch")
+		d.ReadList(func() { t.Groups = append(t.Groups, readGroupState(d)) })
 		_, err := decode("signing_key_material", applicationMaterial, t.readApplicationMaterial)
-		d.setError(err)
+		d.SetError(err)
 		return t
 	})
 }
@@ -175,24 +175,24 @@ func (t *Transfer) marshalApplicationMaterial() []byte {
 	}
 	for _, group := range t.Groups {
 		if out = wire.AppendVector(out, group.ApplicationData); group.secrets != nil {
-			out = appendUint32(out, group.secrets.OwnIndex)
+			out = wire.AppendUint32(out, group.secrets.OwnIndex)
 			out = appendVectors(out, group.secrets.SignatureKey, group.secrets.EncryptionKey, group.Context.Marshal())
 		}
 	}
 	return out
 }
 
-func (t *Transfer) readApplicationMaterial(d *decoder) *Transfer {
-	d.readVersion()
-	t.ApplicationData = d.readVector()
+func (t *Transfer) readApplicationMaterial(d *wire.Decoder) *Transfer {
+	d.ReadFormatVersion(formatVersion)
+	t.ApplicationData = d.CopyVector()
 	for _, epoch := range t.epochs {
 		readSigningMaterial(d, epoch)
 	}
 	for _, group := range t.Groups {
-		if group.ApplicationData = d.readVector(); group.secrets != nil {
-			group.secrets.OwnIndex, group.secrets.SignatureKey, group.secrets.EncryptionKey = d.readLeafIndex(), d.readVector(), d.readVector()
+		if group.ApplicationData = d.CopyVector(); group.secrets != nil {
+			group.secrets.OwnIndex, group.secrets.SignatureKey, group.secrets.EncryptionKey = readLeafIndex(d), d.CopyVector(), d.CopyVector()
 			group.Context = readEmbedded(d, mls.ParseGroupContext)
-			d.require(d.err != nil || string(group.Context.GroupID) == string(group.GroupID), "group_id differs from that of its GroupContext")
+			d.Require(d.Err() != nil || string(group.Context.GroupID) == string(group.GroupID), "group_id differs from that of its GroupContext")
 		}
 	}
 	return t
@@ -202,37 +202,37 @@ func (t *Transfer) readApplicationMaterial(d *decoder) *Transfer {
 // RetainedKeyPackageMaterial have in common.
 func (m *keyPackageMaterial) marshalPosition(epochID []byte) []byte {
 	out := wire.AppendVector(appendSuite(nil, m.suite), epochID)
-	return appendUint32(appendUint32(appendUint32(out, m.leaf), m.generation), m.index)
+	return wire.AppendUint32(wire.AppendUint32(wire.AppendUint32(out, m.leaf), m.generation), m.index)
 }
 
-func (m *keyPackageMaterial) readPosition(d *decoder) (epochID []byte) {
-	m.suite, epochID = d.readSuite(), d.readVector()
-	m.leaf, m.generation, m.index = d.readLeafIndex(), d.readUint32(), d.readUint32()
+func (m *keyPackageMaterial) readPosition(d *wire.Decoder) (epochID []byte) {
+	m.suite, epochID = ciphersuite.Read(d), d.CopyVector()
+	m.leaf, m.generation, m.index = readLeafIndex(d), d.ReadUint32(), d.ReadUint32()
 	return epochID
 }
 
 // readTransferredKeyPackages joins active_key_packages with
 // retained_key_package_material, and groups the result by epoch_id.
-func readTransferredKeyPackages(d *decoder) map[string][]*keyPackageMaterial {
+func readTransferredKeyPackages(d *wire.Decoder) map[string][]*keyPackageMaterial {
 	withoutSeed := map[string]*keyPackageMaterial{}
-	d.readList(func() {
-		material := &keyPackageMaterial{ref: string(d.readVector())}
+	d.ReadList(func() {
+		material := &keyPackageMaterial{ref: string(d.CopyVector())}
 		epochID := material.readPosition(d)
 		material.checkRef(d)
-		material.extensions = d.readExtensions()
+		material.extensions = readExtensions(d)
 		withoutSeed[string(material.marshalPosition(epochID))] = material
 	})
 	materialsByEpoch := map[string][]*keyPackageMaterial{}
-	d.readList(func() {
+	d.ReadList(func() {
 		var retained keyPackageMaterial
 		epochID := retained.readPosition(d)
-		position, seed := string(retained.marshalPosition(epochID)), d.readSecret(retained.suite.HashSize())
+		position, seed := string(retained.marshalPosition(epochID)), readSecret(d, retained.suite.HashSize())
 		if material := withoutSeed[position]; material != nil {
 			material.seed = seed
 			materialsByEpoch[string(epochID)] = append(materialsByEpoch[string(epochID)], material)
 			delete(withoutSeed, position)
 		}
 	})
-	d.require(len(withoutSeed) == 0, "%d KeyPackages have no seed", len(withoutSeed))
+	d.Require(len(withoutSeed) == 0, "%d KeyPackages have no seed", len(withoutSeed))
 	return materialsByEpoch
 }

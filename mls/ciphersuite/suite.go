@@ -16,6 +16,8 @@ import (
 	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"korvel.example/korvel/mls/wire"
 )
 
 // ID is a value of the MLS Cipher Suites registry.
@@ -102,6 +104,18 @@ func Lookup(id ID) (*Suite, error) {
 		return nil, fmt.Errorf("%w: %#04x", ErrUnsupportedSuite, uint16(id))
 	}
 	return suites[id-1], nil
+}
+
+// Read decodes a CipherSuite field. It returns the default suite after an error, so
+// that decoding can continue to its end without nil checks.
+func Read(d *wire.Decoder) *Suite {
+	id := d.ReadUint16()
+	suite, err := Lookup(ID(id))
+	if err != nil {
+		d.Fail(wire.ErrUnsupported, "cipher suite %#04x", id)
+		return Default()
+	}
+	return suite
 }
 
 // Default returns suite 1, which every MLS implementation supports.

@@ -1,9 +1,5 @@
-// Package wire encodes and decodes the variable-length vectors and optional
-// values of RFC 9420 section 2.1.
-//
-// The Append functions write to a byte slice, the Add functions write to a
-// cryptobyte.Builder, and the Read functions consume a cryptobyte.String and
-// report whether the input was well formed.
+// Package wire encodes and decodes the TLS presentation language, with the
+// variable-length vectors and optional values of RFC 9420 section 2.1.
 package wire
 
 import (
@@ -66,33 +62,27 @@ func AppendOptional(dst []byte, present bool) []byte {
 	return append(dst, 0)
 }
 
-// AddVector adds body with its length header.
-func AddVector(b *cryptobyte.Builder, body []byte) {
-	if len(body) > MaxVectorLength {
-		b.SetError(fmt.Errorf("wire: vector length %d exceeds %d", len(body), MaxVectorLength))
-		return
-	}
-	var header [4]byte
-	b.AddBytes(AppendVarint(header[:0], len(body)))
-	b.AddBytes(body)
+// AppendUint16 appends a big-endian uint16.
+func AppendUint16[T ~uint16](dst []byte, value T) []byte {
+	return binary.BigEndian.AppendUint16(dst, uint16(value))
 }
 
-// AddNested adds a vector whose body fill writes.
-func AddNested(b *cryptobyte.Builder, fill cryptobyte.BuilderContinuation) {
-	var child cryptobyte.Builder
-	fill(&child)
-	body, err := child.Bytes()
-	if err != nil {
-		b.SetError(err)
-		return
-	}
-	AddVector(b, body)
+// AppendUint32 appends a big-endian uint32.
+func AppendUint32[T ~uint32](dst []byte, value T) []byte {
+	return binary.BigEndian.AppendUint32(dst, uint32(value))
 }
 
-// AddOptional adds the presence byte of an optional value.
-func AddOptional(b *cryptobyte.Builder, present bool) {
-	var presence [1]byte
-	b.AddBytes(AppendOptional(presence[:0], present))
+// AppendUint64 appends a big-endian uint64.
+func AppendUint64(dst []byte, value uint64) []byte { return binary.BigEndian.AppendUint64(dst, value) }
+
+// AppendList appends a vector of the encodings of elements.
+func AppendList[T any](dst []byte, elements []T, appendElement func(T, []byte) []byte) []byte {
+	return AppendNested(dst, func(dst []byte) []byte {
+		for _, element := range elements {
+			dst = appendElement(element, dst)
+		}
+		return dst
+	})
 }
 
 // ReadVarint reads a vector header. It rejects the reserved prefix 0b11 and
@@ -101,16 +91,16 @@ func ReadVarint(s *cryptobyte.String, n *int) bool {
 	if s.Empty() {
 		return false
 	}
-	size := 1 << ((*s)[0] >> 6)
-	var encoded []byte
-	if size > 4 || !s.ReadBytes(&encoded, size) {
+	input := *s
+	size := 1 << (input[0] >> 6)
+	if size > min(4, len(input)) {
 		return false
 	}
-	value := int(encoded[0] & 0x3f)
-	for _, next := range encoded[1:] {
+	value := int(input[0] & 0x3f)
+	for _, next := range input[1:size] {
 		value = value<<8 | int(next)
 	}
-	*n = value
+	*n, *s = value, input[size:]
 	return VarintSize(value) == size
 }
 
@@ -122,35 +112,5 @@ func ReadVector(s *cryptobyte.String, out *[]byte) bool {
 		return false
 	}
 	*out = slices.Clip(*out)
-	return true
-}
-
-// ReadNested reads a vector whose body the caller decodes further.
-func ReadNested(s *cryptobyte.String, out *cryptobyte.String) bool {
-	return ReadVector(s, (*[]byte)(out))
-}
-
-// ReadList reads a vector and calls readElement until its body is consumed.
-// Each successful call of readElement must consume at least one byte.
-func ReadList(s *cryptobyte.String, readElement func(*cryptobyte.String) bool) bool {
-	var body cryptobyte.String
-	if !ReadNested(s, &body) {
-		return false
-	}
-	for !body.Empty() {
-		if !readElement(&body) {
-			return false
-		}
-	}
-	return true
-}
-
-// ReadOptional reads the presence byte of an optional value, which must be 0 or 1.
-func ReadOptional(s *cryptobyte.String, present *bool) bool {
-	var presence uint8
-	if !s.ReadUint8(&presence) || presence > 1 {
-		return false
-	}
-	*present = presence == 1
 	return true
 }

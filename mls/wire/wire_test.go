@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"testing"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -29,7 +30,7 @@ func TestReadVectorRejectsMalformedInput(t *testing.T) {
 			t.Errorf("ReadVector accepted %x", input)
 		}
 	}
-	if ReadOptional(&cryptobyte.String{2}, new(bool)) {
+	if _, err := Parse("optional", []byte{2}, (*Decoder).ReadOptional); !errors.Is(err, ErrMalformed) {
 		t.Error("ReadOptional accepted presence byte 2")
 	}
 }
