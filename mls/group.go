@@ -87,6 +87,9 @@ func (p *PublicGroup) JoinFromCreation(secrets LeafSecrets, epochSecret []byte) 
 	if err := g.setOwnLeaf(0, leaf, secrets.EncryptionKey, secrets.SignatureKey); err != nil {
 		return nil, err
 	}
+	if epochSecret, err = selectSecret(g.suite(), "epochSecret", epochSecret); err != nil {
+		return nil, err
+	}
 	g.schedule = keySchedule{secrets: bytes.Clone(epochSecret)}
 	if err := g.schedule.verifyConfirmationTag(p.context, p.confirmationTag); err != nil {
 		return nil, err

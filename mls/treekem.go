@@ -67,12 +67,11 @@ func (s *commitStage) applyUpdatePath(path *UpdatePath) error {
 	if len(path.Nodes) != len(s.path) {
 		return fmt.Errorf("%w: update path has %d nodes, expected %d", ErrInvalidCommit, len(path.Nodes), len(s.path))
 	}
-	oldKeys, err := s.previous.tree.readPathKeys(s.committerChange.OldIndex)
-	if err != nil {
+	if err := s.checkOverwrittenKeys(path); err != nil {
 		return err
 	}
 	for i, node := range path.Nodes {
-		if err := s.validatePathNode(node, len(s.path[i].recipients), &oldKeys); err != nil {
+		if err := s.validatePathNode(node, len(s.path[i].recipients)); err != nil {
 			return fmt.Errorf("update path node %d: %w", i, err)
 		}
 		s.path[i].publicKey = bytes.Clone(node.EncryptionKey)
@@ -88,7 +87,7 @@ func (s *commitStage) applyUpdatePath(path *UpdatePath) error {
 	return nil
 }
 
-func (s *commitStage) validatePathNode(node UpdatePathNode, recipientCount int, oldKeys *pathPublicKeys) error {
+func (s *commitStage) validatePathNode(node UpdatePathNode, recipientCount int) error {
 	count, err := node.countCiphertexts()
 	if err != nil {
 		return err
@@ -96,11 +95,25 @@ func (s *commitStage) validatePathNode(node UpdatePathNode, recipientCount int, 
 	if count != recipientCount {
 		return fmt.Errorf("%w: %d encrypted path secrets, expected %d", ErrInvalidCommit, count, recipientCount)
 	}
-	// The tree's index covers the nodes that remain; these are the ones that the path overwrites.
-	if slices.ContainsFunc(oldKeys[:], func(key []byte) bool { return key != nil && bytes.Equal(key, node.EncryptionKey) }) {
-		return fmt.Errorf("%w: encryption_key is already on the committer's direct path", ErrDuplicateKey)
-	}
 	return checkPublicKey(s.editor.suite, "encryption_key", node.EncryptionKey)
+}
+
+// checkOverwrittenKeys checks that path repeats no key of the nodes that it overwrites.
+// The tree's index covers the nodes that remain.
+func (s *commitStage) checkOverwrittenKeys(path *UpdatePath) error {
+	for _, index := range slices.Compact([]LeafIndex{s.committerChange.OldIndex, s.committerChange.Index}) {
+		oldKeys, err := s.previous.tree.readPathKeys(index)
+		if err != nil {
+			return err
+		}
+		for level, key := range oldKeys {
+			hasKey := func(node UpdatePathNode) bool { return bytes.Equal(node.EncryptionKey, key) }
+			if key != nil && (bytes.Equal(path.Leaf.EncryptionKey, key) || slices.ContainsFunc(path.Nodes, hasKey)) {
+				return fmt.Errorf("%w: update path repeats the encryption_key of node %d", ErrDuplicateKey, index.ancestor(level))
+			}
+		}
+	}
+	return nil
 }
 
 // pathSecrets holds the secrets and key pairs of consecutive steps of a path.

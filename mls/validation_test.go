@@ -68,6 +68,7 @@ func TestServiceAndMembersRejectInvalidCommits(t *testing.T) {
 		"low-order leaf key":        {ErrInvalidKey, func(c *Commit) { c.Path.Leaf.EncryptionKey = lowOrderPoint }},
 		"unchanged leaf key":        {ErrDuplicateKey, func(c *Commit) { c.Path.Leaf.EncryptionKey = ownLeaf.EncryptionKey }},
 		"unchanged path key":        {ErrDuplicateKey, func(c *Commit) { c.Path.Nodes[0].EncryptionKey = requireValue(g.follower.readPathKeys(0))[1] }},
+		"leaf key of old parent":    {ErrDuplicateKey, func(c *Commit) { c.Path.Leaf.EncryptionKey = requireValue(g.follower.readPathKeys(0))[1] }},
 		"key of another leaf":       {ErrDuplicateKey, func(c *Commit) { c.Path.Leaf.EncryptionKey = otherLeaf.EncryptionKey }},
 		"leaf key equals path key":  {ErrDuplicateKey, func(c *Commit) { c.Path.Leaf.EncryptionKey = c.Path.Nodes[0].EncryptionKey }},
 		"wrong leaf signature":      {ErrSignature, func(c *Commit) { c.Path.Leaf.SignatureKey = g.suite.GenerateSigningKey().Public }},
@@ -273,4 +274,20 @@ func TestParseTreeRejectsInvalidTrees(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The key is on the direct path of the committer's new leaf, but not of its old one.
+func TestResyncCannotKeepKeyAboveItsNewLeaf(t *testing.T) {
+	g := newDefaultTestGroup(t, 8)
+	pathSecret := g.suite.RandomSecret()
+	g.commit(1, CommitOptions{Proposals: []*Proposal{NewRemoveProposal(0)}, PathSecret: g.suite.DeriveSecret(pathSecret, "path")})
+	g.commit(5, CommitOptions{})
+	member := g.members[5]
+	public := requireValue(NewPublicGroup(member.config, requireValue(member.SignGroupInfo(GroupInfoOptions{})), member.Tree()))
+	result := requireValue(public.CommitExternally(ExternalCommitOptions{
+		Leaf:       LeafOptions{Credential: requireValue(member.OwnLeaf()).Credential, SignatureKey: member.signatureKey},
+		PathSecret: pathSecret, Proposals: []*Proposal{NewRemoveProposal(member.OwnIndex())},
+	}))
+	_, _, err := g.server.ProcessCommit(result.Message, nil)
+	requireError(t, err, ErrDuplicateKey)
 }
