@@ -8,13 +8,18 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
 
-// maxConflictDelay bounds the backoff between attempts that lose epoch races.
-const maxConflictDelay = 4 * time.Second
+const (
+	// maxConflictDelay bounds the backoff between attempts that lose races.
+	maxConflictDelay = 4 * time.Second
+	// maxQueuedCommitDelay replaces it for a member's commit, which the service queues and delays itself.
+	maxQueuedCommitDelay = 100 * time.Millisecond
+)
 
 // errStateChanged reports that the group has changed since the attempt was planned.
 var errStateChanged = errors.New("device: the attempt must be planned again")
@@ -59,6 +64,10 @@ func (g *group) commit(ctx context.Context, plan commitPlan) (Position, error) {
 	defer g.schedule()
 	var result attemptResult
 	for attemptCount := 1; ; attemptCount++ {
+		ctx := ctx
+		if result.conflict.GetReservedMs() > 0 {
+			ctx = withRetryPriority(ctx)
+		}
 		err := g.ensureCurrent(ctx)
 		if err != nil || plan.isObsolete != nil && plan.isObsolete(g.getView()) {
 			return Position{}, err
@@ -81,11 +90,16 @@ func (g *group) commit(ctx context.Context, plan commitPlan) (Position, error) {
 	}
 }
 
+// withRetryPriority marks an attempt that may hold a reservation, for which other members wait.
+func withRetryPriority(ctx context.Context) context.Context {
+	return transport.WithPriority(withPriority(ctx, priorityRetry))
+}
+
 func computeConflictDelay(conflict *korvelv1.Conflict, attemptCount int) time.Duration {
 	if conflict.GetReservedMs() > 0 || conflict.GetSubmitProposal() {
 		return 0
 	}
-	return max(time.Duration(conflict.GetRetryAfterMs())*time.Millisecond, computeBackoff(attemptCount-1, maxConflictDelay))
+	return max(time.Duration(conflict.GetRetryAfterMs())*time.Millisecond, computeBackoff(attemptCount-1, maxQueuedCommitDelay))
 }
 
 // attemptCommit submits plan once, on the local state. conflict is the previous attempt's.

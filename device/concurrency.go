@@ -92,24 +92,29 @@ func (m *contextMutex) unlock() {
 	m.released = nil
 }
 
-// requestWindow bounds concurrent downloads to its capacity.
+// requestWindow bounds concurrent requests to its capacity.
 type requestWindow chan struct{}
 
-// run calls work in a slot, after wait has returned. It frees the slot after slotTimeout even if work
-// continues, so that requests to an unavailable shard do not block the others.
-func (w requestWindow) run(ctx context.Context, wait, work func(context.Context) error) error {
+// acquire takes a slot and then calls each of waits. release frees the slot and is idempotent. The slot
+// is also freed after slotTimeout, so that requests to an unavailable shard do not block the others.
+func (w requestWindow) acquire(ctx context.Context, waits ...func() error) (release func(), err error) {
 	select {
 	case w <- struct{}{}:
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return nil, context.Cause(ctx)
 	}
-	release := sync.OnceFunc(func() { <-w })
-	defer release()
-	if err := wait(ctx); err != nil {
-		return err
+	for _, wait := range waits {
+		if err := wait(); err != nil {
+			<-w
+			return nil, err
+		}
 	}
-	defer time.AfterFunc(slotTimeout, release).Stop()
-	return work(ctx)
+	timer := time.AfterFunc(slotTimeout, func() { <-w })
+	return func() {
+		if timer.Stop() {
+			<-w
+		}
+	}, nil
 }
 
 func waitForChannel[T any](ctx context.Context, channel <-chan T) error {

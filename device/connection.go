@@ -19,11 +19,6 @@ const (
 	maxRetryDelay         = 5 * time.Second
 	subscribeBatchSize    = 1024
 	maxBackgroundRequests = 64
-	// maxRefreshDownloads keeps the link busy without queueing seconds of replies, behind which the
-	// groups' reservations would expire.
-	maxRefreshDownloads = 384
-	// maxRefreshUploads does the same for commits, which would go stale in the queue.
-	maxRefreshUploads = 768
 	// headsTimeout bounds how long a refresh waits to learn the groups' heads after connecting.
 	headsTimeout = 500 * time.Millisecond
 )
@@ -35,10 +30,11 @@ type connection struct {
 	cancel  context.CancelCauseFunc
 	// headsKnown is closed once the first subscription has reported which groups are behind.
 	// accountKnown is closed after the first account sync.
-	headsKnown, accountKnown                       chan struct{}
-	markHeadsKnown, markAccountKnown               func()
-	maintenanceTimer                               *time.Timer
-	backgroundWindow, downloadWindow, uploadWindow requestWindow
+	headsKnown, accountKnown         chan struct{}
+	markHeadsKnown, markAccountKnown func()
+	maintenanceTimer                 *time.Timer
+	backgroundWindow                 requestWindow
+	refreshWindows                   refreshWindows
 
 	// mutex orders addWork before the Wait that follows close.
 	mutex      sync.RWMutex
@@ -87,8 +83,7 @@ func (d *Device) Connect() {
 	}
 	c := &connection{
 		backgroundWindow: make(requestWindow, maxBackgroundRequests),
-		downloadWindow:   make(requestWindow, maxRefreshDownloads),
-		uploadWindow:     make(requestWindow, maxRefreshUploads),
+		refreshWindows:   newRefreshWindows(),
 	}
 	c.headsKnown, c.markHeadsKnown = newLatch()
 	c.accountKnown, c.markAccountKnown = newLatch()
@@ -259,8 +254,12 @@ func (d *Device) runDeferred(ctx context.Context, work func(context.Context) err
 	if err != nil {
 		return err
 	}
-	wait := func(ctx context.Context) error {
+	release, err := c.backgroundWindow.acquire(ctx, func() error {
 		return errors.Join(waitForChannel(ctx, c.accountKnown), d.refresher.waitUntilIdle(ctx), d.writer.waitForCapacity(ctx))
+	})
+	if err != nil {
+		return err
 	}
-	return c.backgroundWindow.run(ctx, wait, work)
+	defer release()
+	return work(ctx)
 }

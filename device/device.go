@@ -1,7 +1,6 @@
 package device
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -215,22 +214,8 @@ func (d *Device) getGroups() []*group {
 	return slices.Collect(maps.Values(d.groups))
 }
 
-// sortGroups returns the groups in refresh order, on which current siblings agree. Those with the most
-// epochs are first, because they are the most likely to need a second attempt.
-func (d *Device) sortGroups() []*group {
-	groups := d.getGroups()
-	epochs := make(map[*group]uint64, len(groups))
-	for _, g := range groups {
-		epochs[g] = g.getView().epoch
-	}
-	slices.SortFunc(groups, func(a, b *group) int {
-		return cmp.Or(cmp.Compare(epochs[b], epochs[a]), bytes.Compare(a.id[:], b.id[:]))
-	})
-	return groups
-}
-
 func (d *Device) scheduleGroups() {
-	for _, g := range d.sortGroups() {
+	for _, g := range d.getGroups() {
 		g.schedule()
 	}
 }

@@ -88,8 +88,8 @@ type groupView struct {
 	unusableJoin uint64
 	// resyncSequence and acceptedCount describe this device's accepted commits, applied or not.
 	resyncSequence, acceptedCount uint64
-	// sharedCount is the revocation count for which the group is in this device's share of a refresh.
-	sharedCount uint64
+	// dispatchedCount is the revocation count of this device's running refresh, or zero.
+	dispatchedCount uint64
 	// isUnverified is set from loading until the head is read, since the store may be a backup.
 	isUnverified bool
 }
@@ -132,6 +132,11 @@ func (v groupView) isStale(revocationCount uint64) bool {
 	return hasLeaf && max(v.revocationCount, v.acceptedCount, v.membership.GetRevocationCount()) < revocationCount
 }
 
+// needsDispatch reports a stale leaf whose refresh this device has not started.
+func (v groupView) needsDispatch(revocationCount uint64) bool {
+	return v.dispatchedCount == 0 && v.isStale(revocationCount)
+}
+
 // getUpkeepTime returns when, in Unix milliseconds, the group needs a background commit.
 func (v groupView) getUpkeepTime() (dueTime int64, isNeeded bool) {
 	if v.status == statusActive {
@@ -147,10 +152,13 @@ type group struct {
 	id     GroupID
 
 	// commitMutex serialises this device's commits, except refreshes, which wait for nothing.
-	commitMutex, joinMutex              contextMutex
-	followTask, refreshTask, upkeepTask task
+	commitMutex, joinMutex contextMutex
+	followTask, upkeepTask task
 	// submittedLevels has a bit for each priority at which a job for the queue is waiting or running.
 	submittedLevels atomic.Uint32
+	// isOrdered reports that the latest refresh order contains the group. isRefreshing is set during a
+	// refresh's attempts, which fetch the records that they need.
+	isOrdered, isRefreshing atomic.Bool
 
 	// stateMutex is held during computation, never during a network call. It precedes mutex.
 	stateMutex sync.Mutex
@@ -231,14 +239,17 @@ func (g *group) getQueuedSequence() uint64 {
 // schedule starts the background work that the view calls for. It does not block.
 func (g *group) schedule() {
 	d, view := g.device, g.getView()
-	if view.needsRecords() && !g.submitQueue() || view.needsJoin() || view.needsRemoval() {
+	if view.needsRecords() && !g.submitQueue() && !g.isRefreshing.Load() || view.needsJoin() || view.needsRemoval() {
 		d.scheduleTask(&g.followTask, g.followLog)
 	}
 	if d.config.DisableRefresh {
 		return
 	}
-	if d.refresher.isDue(view) {
-		d.scheduleTask(&g.refreshTask, g.refreshLeaf)
+	if view.needsDispatch(d.refresher.enabledCount.Load()) {
+		if !g.isOrdered.Load() {
+			d.refresher.isOrderOutdated.Store(true)
+		}
+		d.scheduleRefreshes()
 	}
 	if dueTime, isNeeded := view.getUpkeepTime(); isNeeded {
 		g.scheduleUpkeep(dueTime)

@@ -22,7 +22,7 @@ const (
 	priorityHandshakes
 	// priorityRefresh precedes all of the above.
 	priorityRefresh
-	// priorityRetry is for a refresh that holds a reservation, which blocks other members' commits.
+	// priorityRetry is for a commit that holds a reservation, which blocks other members' commits.
 	priorityRetry
 	priorityCount
 )

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,13 +13,11 @@ import (
 
 const (
 	// refreshStallTimeout is how long deferred work yields to refreshes that make no progress.
-	refreshStallTimeout = time.Second
+	refreshStallTimeout = 3 * time.Second
 	// maxCommitFailures is the number of errors after which a refresh stops using the local state.
 	maxCommitFailures = 2
 	// membersPerReplayRecord scales the replay limit with the size of the tree that a resync needs.
 	membersPerReplayRecord = 8
-	// unsharedGroupCount is about what the first sibling refreshes before another can have started.
-	unsharedGroupCount = 384
 )
 
 // processStart is the origin of monotonic times that are stored as integers.
@@ -32,16 +29,20 @@ var processStart = time.Now()
 type refresher struct {
 	// enabledCount is the revocation count up to which this device refreshes leaves.
 	enabledCount atomic.Uint64
-	activeCount  atomic.Int64
-	// progressTime is when any sibling last refreshed a leaf, since processStart.
-	progressTime atomic.Int64
-	idle         signal
-	takeoverTask task
+	// share is the latest refresh that another sibling has started, or nil.
+	share atomic.Pointer[refreshShare]
+	// isOrderOutdated ends the running dispatchRefreshes early, because a stale group has been added.
+	isOrderOutdated atomic.Bool
+	activeCount     atomic.Int64
+	// progressTime is when a refresh by any sibling last completed a step, since processStart.
+	progressTime               atomic.Int64
+	idle                       signal
+	dispatchTask, takeoverTask task
 }
 
 // isDue reports that this device must refresh the leaf now.
 func (r *refresher) isDue(view groupView) bool {
-	return view.isStale(max(r.enabledCount.Load(), view.sharedCount))
+	return view.isStale(max(r.enabledCount.Load(), view.dispatchedCount))
 }
 
 func (r *refresher) recordProgress() {
@@ -91,7 +92,7 @@ func (d *Device) enableRefresh(revocationCount uint64) {
 			break
 		}
 	}
-	d.scheduleGroups()
+	d.scheduleRefreshes()
 	d.scheduleTask(&d.account.keyPackageTask, d.replenishKeyPackages)
 }
 
@@ -102,18 +103,18 @@ type refreshShare struct {
 	index, helperCount int
 }
 
-// shareRefresh starts this device's share, from the end of the refresh order. The first sibling works
-// from the start through all groups, so nothing waits for a sibling that is offline or slow.
+// shareRefresh makes this device work from the end of the refresh order, its own stripe first. The
+// first sibling works from the start through all groups, so the two meet wherever their speeds
+// decide, and nothing waits for a sibling that is offline or slow.
 func (d *Device) shareRefresh(share refreshShare) {
-	if share.helperCount == 0 || d.config.DisableSharedRefresh {
-		return
+	if share.helperCount > 0 && !d.config.DisableSharedRefresh {
+		d.refresher.share.Store(new(share))
+		d.scheduleRefreshes()
 	}
-	groups := slices.DeleteFunc(d.sortGroups(), func(g *group) bool { return !g.getView().isMember() })
-	for offset := range (len(groups) - unsharedGroupCount) / (share.helperCount + 1) {
-		g := groups[len(groups)-1-share.index-offset*share.helperCount]
-		g.updateView(func(view *groupView) { view.sharedCount = share.revocationCount })
-		g.schedule()
-	}
+}
+
+func (d *Device) scheduleRefreshes() {
+	d.scheduleTask(&d.refresher.dispatchTask, d.dispatchRefreshes)
 }
 
 // takeOverRefresh enables the refresh once no sibling has made progress for TakeoverTimeout.
@@ -131,25 +132,23 @@ func (d *Device) takeOverRefresh(ctx context.Context) error {
 	}
 }
 
-// refreshLeaf is the background work that replaces a stale leaf (P3).
-func (g *group) refreshLeaf(ctx context.Context) error {
-	d := g.device
-	if !d.refresher.isDue(g.getView()) {
-		return nil
-	}
-	d.refresher.beginWork()
-	defer d.refresher.endWork()
-	if err := d.waitUntilResumed(ctx); err != nil {
-		return err
-	}
-	attemptCtx, failureCount := withPriority(ctx, priorityRefresh), 0
+// refreshLeaf replaces a stale leaf (P3), unless ctx ends. It calls releaseSlots at the first
+// conflict or error, after which it may wait for long.
+func (g *group) refreshLeaf(ctx context.Context, releaseSlots func()) {
+	d, attemptCtx, failureCount := g.device, withPriority(ctx, priorityRefresh), 0
 	wasUnloaded := g.isUnloaded()
 	var result attemptResult
 	d.retry(ctx, func(ctx context.Context) (err error) {
+		g.isRefreshing.Store(true)
 		for err == nil && d.refresher.isDue(g.getView()) {
-			if result, err = g.admitRefresh(attemptCtx, result, failureCount < maxCommitFailures); result.conflict != nil {
-				attemptCtx = transport.WithPriority(withPriority(ctx, priorityRetry))
+			if result, err = g.attemptRefresh(attemptCtx, result, failureCount < maxCommitFailures); result.conflict != nil {
+				attemptCtx = withRetryPriority(ctx)
+				releaseSlots()
 			}
+		}
+		releaseSlots()
+		if g.isRefreshing.Store(false); err != nil {
+			g.schedule()
 		}
 		if failureCount++; errors.Is(err, ErrNotMember) {
 			d.account.requestSync()
@@ -161,35 +160,12 @@ func (g *group) refreshLeaf(ctx context.Context) error {
 	if wasUnloaded && len(g.getApplicableRecords()) > 0 && g.applyQueue(withPriority(ctx, priorityRetry)) == nil {
 		g.tryUnload(true)
 	}
-	if ctx.Err() == nil {
-		g.schedule()
-	}
-	return nil
-}
-
-// admitRefresh calls attemptRefresh, within a window unless it follows a conflict.
-func (g *group) admitRefresh(ctx context.Context, previous attemptResult, usesState bool) (result attemptResult, err error) {
-	attempt := func(ctx context.Context) (err error) {
-		result, err = g.attemptRefresh(ctx, previous, usesState)
-		return err
-	}
-	c, view := g.device.connection.Load(), g.getView()
-	if c == nil || previous.conflict != nil {
-		err = attempt(ctx)
-	} else if view.status == statusActive && g.getQueuedSequence() >= view.head {
-		err = c.uploadWindow.run(ctx, context.Cause, attempt)
-	} else {
-		err = c.downloadWindow.run(ctx, context.Cause, attempt)
-	}
-	return result, err
 }
 
 // attemptRefresh makes one attempt in the cheapest way, whose cost does not depend on the backlog.
 func (g *group) attemptRefresh(ctx context.Context, previous attemptResult, usesState bool) (attemptResult, error) {
 	view := g.getView()
-	if !g.device.refresher.isDue(view) {
-		return attemptResult{}, nil
-	} else if usesState && view.status != statusLost && view.needsJoin() {
+	if usesState && view.status != statusLost && view.needsJoin() {
 		return attemptResult{}, g.join(ctx)
 	} else if !usesState || view.status != statusActive {
 		return g.attemptResync(ctx)
@@ -217,11 +193,15 @@ func (g *group) replayShortBacklog(ctx context.Context, conflict *korvelv1.Confl
 	if queuedSequence := g.getQueuedSequence(); queuedSequence < target {
 		// A resync takes an epoch of its own, so where other users wait, a larger fetch is cheaper.
 		isContended := conflict.GetSubmitProposal() || len(conflict.GetProposals()) > 0
-		if !isContended && target-queuedSequence > g.device.config.MaxReplayRecords+uint64(view.memberCount/membersPerReplayRecord) {
+		// A conflict lacks records only after a resync, or if they exceed the service's replay limit.
+		isLong := queuedSequence < conflict.GetHeadSequence() ||
+			target-queuedSequence > g.device.config.MaxReplayRecords+uint64(view.memberCount/membersPerReplayRecord)
+		if isLong && !isContended {
 			return false, nil
 		}
 		request := &korvelv1.FetchRequest{AfterSequence: queuedSequence, UseReplayLimit: !isContended}
-		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+		response, err := g.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+		g.device.refresher.recordProgress()
 		g.enqueue(response.GetFetch().GetHeadSequence(), response.GetFetch().GetRecords(), math.MaxInt)
 		if err != nil || g.getQueuedSequence() < target {
 			return false, err

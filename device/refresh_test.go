@@ -74,7 +74,7 @@ func TestLargeBacklogIsReadAfterARefreshByResync(t *testing.T) {
 }
 
 func TestSiblingRefreshesItsShareWithoutTakeover(t *testing.T) {
-	const groupCount, shareSize = 404, 10
+	const groupCount, shareSize = 266, 10
 	h := newHarness(t)
 	laptop := h.enrolUser()
 	h.requireNoError(fixture.RunParallel(h.ctx, groupCount, func(ctx context.Context, _ int) error { return getError(laptop.CreateGroup(ctx)) }))

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -25,7 +26,7 @@ func (g *group) attemptResync(ctx context.Context) (result attemptResult, err er
 	err = d.account.useGeneration(ctx, virtualclient.OperationLeafNode, func(generation generation) error {
 		view := g.getView()
 		request := &korvelv1.GetGroupInfoRequest{Pruned: true, Reserve: view.isStale(generation.revocationCount)}
-		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})
+		response, err := g.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})
 		if err != nil {
 			return err
 		}

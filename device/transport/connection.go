@@ -30,8 +30,14 @@ type connection struct {
 	mutex         sync.Mutex
 	lastRequestID uint64
 	pending       map[uint64]chan *korvelv1.Response
-	priorityQueue []*korvelv1.Request
-	normalQueue   []*korvelv1.Request
+	priorityQueue []queuedRequest
+	normalQueue   []queuedRequest
+}
+
+type queuedRequest struct {
+	*korvelv1.Request
+	// handleDequeue may be nil.
+	handleDequeue func()
 }
 
 func newConnection(ctx context.Context) *connection {
@@ -109,16 +115,16 @@ func (c *connection) deliverResponses(responses []*korvelv1.Response) {
 }
 
 // enqueue assigns request an ID and returns the channel that receives its response.
-func (c *connection) enqueue(request *korvelv1.Request, hasPriority bool) <-chan *korvelv1.Response {
+func (c *connection) enqueue(request *korvelv1.Request, options callOptions) <-chan *korvelv1.Response {
 	reply := make(chan *korvelv1.Response, 1)
 	c.mutex.Lock()
 	c.lastRequestID++
 	request.Id = c.lastRequestID
 	c.pending[request.Id] = reply
-	if hasPriority {
-		c.priorityQueue = append(c.priorityQueue, request)
+	if queued := (queuedRequest{request, options.handleDequeue}); options.hasPriority {
+		c.priorityQueue = append(c.priorityQueue, queued)
 	} else {
-		c.normalQueue = append(c.normalQueue, request)
+		c.normalQueue = append(c.normalQueue, queued)
 	}
 	c.mutex.Unlock()
 	sendSignal(c.wake)
@@ -151,7 +157,7 @@ func (c *connection) waitForResponse(ctx context.Context, reply <-chan *korvelv1
 func (c *connection) writeFrames() {
 	for {
 		if requests := c.takeBatch(); len(requests) > 0 {
-			if c.stream.Send(&korvelv1.ClientFrame{Requests: requests}) != nil {
+			if c.stream.Send(buildFrame(requests)) != nil {
 				return
 			}
 			continue
@@ -170,12 +176,15 @@ func (c *connection) takeBatch() []*korvelv1.Request {
 	defer c.mutex.Unlock()
 	var batch []*korvelv1.Request
 	byteCount := 0
-	for _, queue := range []*[]*korvelv1.Request{&c.priorityQueue, &c.normalQueue} {
+	for _, queue := range []*[]queuedRequest{&c.priorityQueue, &c.normalQueue} {
 		count := 0
 		for ; count < len(*queue) && byteCount < targetFrameBytes; count++ {
-			byteCount += (*queue)[count].SizeVT()
+			queued := (*queue)[count]
+			batch, byteCount = append(batch, queued.Request), byteCount+queued.SizeVT()
+			if queued.handleDequeue != nil {
+				queued.handleDequeue()
+			}
 		}
-		batch = append(batch, (*queue)[:count]...)
 		clear((*queue)[:count])
 		*queue = (*queue)[count:]
 	}

@@ -76,7 +76,7 @@ func (c *connection) monitorHealth(readTimeout time.Duration) {
 		case unansweredFor > 0:
 			unansweredFor += healthInterval
 		case silentFor >= c.getPingDelay():
-			c.enqueue(&korvelv1.Request{Body: &korvelv1.Request_Ping{Ping: &korvelv1.PingRequest{}}}, true)
+			c.enqueue(&korvelv1.Request{Body: &korvelv1.Request_Ping{Ping: &korvelv1.PingRequest{}}}, callOptions{hasPriority: true})
 			unansweredFor = healthInterval
 		}
 		switch hasRefused := c.health.hasRefused.Swap(false); {

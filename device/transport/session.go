@@ -31,11 +31,29 @@ type Session struct {
 	cancel  context.CancelCauseFunc
 }
 
-type priorityKey struct{}
+// callOptions is the context value that controls how a call is queued.
+type callOptions struct {
+	hasPriority   bool
+	handleDequeue func()
+}
+
+type callOptionsKey struct{}
+
+func getCallOptions(ctx context.Context) callOptions {
+	options, _ := ctx.Value(callOptionsKey{}).(callOptions)
+	return options
+}
 
 // WithPriority returns a context whose calls are sent ahead of other queued calls.
 func WithPriority(ctx context.Context) context.Context {
-	return context.WithValue(ctx, priorityKey{}, true)
+	return context.WithValue(ctx, callOptionsKey{}, callOptions{true, getCallOptions(ctx).handleDequeue})
+}
+
+// WithDequeueCallback returns a context whose calls invoke handleDequeue each time that a request
+// leaves the send queue, so that a producer can keep that queue short. handleDequeue must not block
+// or use the Client.
+func WithDequeueCallback(ctx context.Context, handleDequeue func()) context.Context {
+	return context.WithValue(ctx, callOptionsKey{}, callOptions{getCallOptions(ctx).hasPriority, handleDequeue})
 }
 
 // OpenSession returns a session that authenticates as user's device key on every connection.
@@ -79,7 +97,7 @@ func (s *Session) authenticate(conn *connection, attemptCount int) {
 		},
 	}}
 	start := time.Now()
-	reply := conn.enqueue(request, true)
+	reply := conn.enqueue(request, callOptions{hasPriority: true})
 	go func() {
 		response := conn.waitForResponse(s.ctx, reply)
 		s.observeAttempt(conn, request, response, start)
@@ -128,7 +146,7 @@ func (s *Session) unregister(cause error) bool {
 	s.cancel(cause)
 	if conn := s.client.current; conn != nil {
 		body := &korvelv1.Request_CloseSession{CloseSession: &korvelv1.CloseSessionRequest{}}
-		conn.enqueue(&korvelv1.Request{SessionId: s.id, Body: body}, false)
+		conn.enqueue(&korvelv1.Request{SessionId: s.id, Body: body}, callOptions{})
 	}
 	return true
 }
@@ -191,7 +209,7 @@ func (s *Session) Call(ctx context.Context, request *korvelv1.Request) (*korvelv
 		}
 		switch {
 		case conn.ctx.Err() != nil:
-		case ctx.Value(priorityKey{}) != nil:
+		case getCallOptions(ctx).hasPriority:
 			// The delay of a refusal is meant for ordinary traffic.
 			sleep(ctx, computeBackoff(attemptCount))
 		default:
@@ -224,7 +242,7 @@ func (s *Session) transmit(ctx context.Context, conn *connection, request *korve
 	}
 	envelope := &korvelv1.Request{SessionId: s.id, GroupId: request.GroupId, Body: request.Body}
 	start := time.Now()
-	response := conn.waitForResponse(ctx, conn.enqueue(envelope, ctx.Value(priorityKey{}) != nil))
+	response := conn.waitForResponse(ctx, conn.enqueue(envelope, getCallOptions(ctx)))
 	s.observeAttempt(conn, envelope, response, start)
 	return response, response.GetError()
 }

@@ -148,7 +148,7 @@ func TestRevocationTakesPrecedenceOverARetryableRefusal(t *testing.T) {
 func TestPriorityRequestsAreSentFirst(t *testing.T) {
 	conn := &connection{pending: map[uint64]chan *korvelv1.Response{}}
 	for _, hasPriority := range []bool{false, true, false, true} {
-		conn.enqueue(&korvelv1.Request{GroupId: make([]byte, targetFrameBytes/3)}, hasPriority)
+		conn.enqueue(&korvelv1.Request{GroupId: make([]byte, targetFrameBytes/3)}, callOptions{hasPriority: hasPriority})
 	}
 	var ids []uint64
 	for _, request := range conn.takeBatch() {

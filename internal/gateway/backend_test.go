@@ -90,7 +90,7 @@ func (b *backend) appendRecord(id groupID, body []byte, added, removed []string)
 	if b.recordCount++; b.recordCount%recordsPerCommit == 0 {
 		kind = korvelv1.Record_COMMIT
 	}
-	event := &servicepb.GroupEvent{GroupId: id[:], Records: []*korvelv1.Record{{Sequence: group.head, Kind: kind, Body: body}}, RemovedUsers: removed}
+	event := &servicepb.GroupEvent{GroupId: id[:], Records: []*korvelv1.Record{{Sequence: group.head, Kind: kind, User: recordAuthor, Body: body}}, RemovedUsers: removed}
 	if b.returnsMissedRecords {
 		group.records = append(group.records, event.Records...)
 	}

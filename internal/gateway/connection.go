@@ -9,6 +9,8 @@ import (
 	mathrand "math/rand/v2"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -110,6 +112,21 @@ func (c *connection) handleFrame(frame []byte, readError error) {
 }
 
 func (c *connection) handleField(field wireField) error {
+	if field.number != fieldCompressed {
+		return c.handleRequestField(field)
+	}
+	// Decode reports a malformed length.
+	if size, _ := snappy.DecodedLen(field.bytes); size > korvelv1.MaxDecompressedBytes {
+		return fmt.Errorf("compressed_requests expands to %d bytes, the limit is %d", size, korvelv1.MaxDecompressedBytes)
+	}
+	requests, err := snappy.Decode(nil, field.bytes)
+	if err != nil {
+		return fmt.Errorf("compressed_requests: %w", err)
+	}
+	return visitFields(requests, c.handleRequestField)
+}
+
+func (c *connection) handleRequestField(field wireField) error {
 	if field.number != fieldRequests {
 		return nil
 	}

@@ -28,6 +28,7 @@ var (
 	fieldGroupSessionIDs   = findField(&korvelv1.GroupUpdate{}, "session_ids")
 	fieldAccountSessionIDs = findField(&korvelv1.AccountUpdate{}, "session_ids")
 	fieldRequests          = findField(&korvelv1.ClientFrame{}, "requests")
+	fieldCompressed        = findField(&korvelv1.ClientFrame{}, "compressed_requests")
 	fieldRequestID         = findField(&korvelv1.Request{}, "id")
 	fieldSessionID         = findField(&korvelv1.Request{}, "session_id")
 	fieldGroupID           = findField(&korvelv1.Request{}, "group_id")

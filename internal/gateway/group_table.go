@@ -265,11 +265,17 @@ func (t *groupTable) fanOut(sessions []*session, id groupID, head uint64, record
 			count++
 		}
 		// Sessions that share a connection share one copy, where each would fetch its own.
-		if len(update.encoded) <= maxPushedRecordBytes || count > 1 && connection.outbox.hasSpaceForLargePush(len(update.encoded)) {
+		if len(update.encoded) <= maxPushedRecordBytes && (count > 1 || !isOwnRefresh(sessions[0], records)) || count > 1 && connection.outbox.hasSpaceForLargePush(len(update.encoded)) {
 			connection.outbox.pushGroupUpdate(update, sessions[:count], now)
 		} else {
 			connection.outbox.pushGroupUpdate(newGroupUpdate(id, head, nil), sessions[:count], now)
 		}
 		sessions = sessions[count:]
 	}
+}
+
+// isOwnRefresh reports that records start with a commit by the user of s during a revocation. Its
+// author has it already, and a sibling needs its link for its own share, so both get a notification.
+func isOwnRefresh(s *session, records []*korvelv1.Record) bool {
+	return len(records) > 0 && records[0].Kind == korvelv1.Record_COMMIT && s.isRefreshing() && records[0].User == s.user
 }

@@ -22,10 +22,12 @@ const (
 )
 
 type ClientFrame struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Further requests: a ClientFrame of at most 128 KiB, without this field, as one Snappy block.
+	CompressedRequests []byte `protobuf:"bytes,2,opt,name=compressed_requests,json=compressedRequests,proto3" json:"compressed_requests,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClientFrame) Reset() {
@@ -61,6 +63,13 @@ func (*ClientFrame) Descriptor() ([]byte, []int) {
 func (x *ClientFrame) GetRequests() []*Request {
 	if x != nil {
 		return x.Requests
+	}
+	return nil
+}
+
+func (x *ClientFrame) GetCompressedRequests() []byte {
+	if x != nil {
+		return x.CompressedRequests
 	}
 	return nil
 }
@@ -1335,9 +1344,10 @@ var File_proto_korvel_v1_delivery_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\n" +
-	"\x1eproto/korvel/v1/delivery.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"=\n" +
+	"\x1eproto/korvel/v1/delivery.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"n\n" +
 	"\vClientFrame\x12.\n" +
-	"\brequests\x18\x01 \x03(\v2\x12.korvel.v1.RequestR\brequests\"\xd6\x02\n" +
+	"\brequests\x18\x01 \x03(\v2\x12.korvel.v1.RequestR\brequests\x12/\n" +
+	"\x13compressed_requests\x18\x02 \x01(\fR\x12compressedRequests\"\xd6\x02\n" +
 	"\vServerFrame\x12&\n" +
 	"\x05hello\x18\x01 \x01(\v2\x10.korvel.v1.HelloR\x05hello\x121\n" +
 	"\tresponses\x18\x02 \x03(\v2\x13.korvel.v1.ResponseR\tresponses\x12;\n" +

@@ -6,6 +6,8 @@ const (
 	GroupIDBytes = 16
 	// MaxFrameBytes bounds one ClientFrame or ServerFrame.
 	MaxFrameBytes = 32 << 20
+	// MaxDecompressedBytes bounds the content of ClientFrame.compressed_requests.
+	MaxDecompressedBytes = 128 << 10
 	// MaxMessageBytes bounds one encrypted application message.
 	MaxMessageBytes = 256 << 10
 	// MaxNameBytes bounds a user name or a device name.
