@@ -78,9 +78,9 @@ func (b *benchmark) addMemberships(ctx context.Context, totalCount int) error {
 }
 
 func (p *population) addOrganization(ctx context.Context, shape workload.Population) error {
-layout := plan.New(&workload.Workload{Seed: rand.Int64(), Population: shape})
-planned := layout.Organizations[0]
-layout.BuildGroups(planned)
+	layout := plan.New(&workload.Workload{Seed: rand.Int64(), Population: shape})
+	planned := layout.Organizations[0]
+	layout.BuildGroups(planned)
 	keyPackages, groups := make([]*mls.KeyPackage, shape.UserCount), make([]*storedGroup, len(planned.Groups))
 	if err := p.visitIndexes(len(keyPackages), func(o *owner, index int) (err error) {
 		keyPackages[index], err = o.enrolMember(ctx)

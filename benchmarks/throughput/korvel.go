@@ -39,7 +39,7 @@ func (s *korvelSystem) connectCluster(ctx context.Context) (err error) {
 		return err
 	}
 	s.cluster, err = localcluster.Start(ctx, localcluster.Options{
-		NodeCount: nodeCount, Executable: s.executable, Environment: []string{fmt.Sprint("GOMAXPROCS=", s.coresPerNode)},
+		NodeCount: s.nodeCount, Executable: s.executable, Environment: []string{fmt.Sprint("GOMAXPROCS=", s.coresPerNode)},
 		Configure: func(config *node.Config) { config.Cluster.GroupShards = s.shardCount },
 	})
 	if err != nil {

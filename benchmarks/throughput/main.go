@@ -21,13 +21,13 @@ import (
 	"korvel.example/korvel/internal/localcluster"
 )
 
-const nodeCount = 3
+const defaultNodeCount = 3
 
 type options struct {
 	rates                                                []float64
 	system, executable, profilePath                      string
 	groupCount, shardCount, connectionCount, maxInFlight int
-	messageBytes, coresPerNode                           int
+	messageBytes, coresPerNode, nodeCount                int
 	zipfExponent                                         float64
 	warmup, duration                                     time.Duration
 	clientProfilePath                                    string
@@ -54,6 +54,7 @@ func main() {
 	flag.IntVar(&o.connectionCount, "connections", 60, "client connections")
 	flag.IntVar(&o.maxInFlight, "in-flight", 8192, "limit of unacknowledged messages")
 	flag.IntVar(&o.messageBytes, "bytes", 400, "message size, at least 128")
+	flag.IntVar(&o.nodeCount, "nodes", defaultNodeCount, "local Korvel nodes")
 	flag.IntVar(&o.coresPerNode, "cores", 4, "cores of each server")
 	flag.Float64Var(&o.zipfExponent, "zipf", 0.8, "Zipf exponent over groups")
 	flag.DurationVar(&o.warmup, "warmup", 3*time.Second, "unmeasured load before each phase")
@@ -87,7 +88,7 @@ func (o *options) parseRates(text string) error {
 
 func runBenchmark(ctx context.Context, o *options) (err error) {
 	start := map[string]func(context.Context, *options, *generator) (system, error){"korvel": startKorvel, "nats": startNATS}[o.system]
-	if start == nil || o.messageBytes < client.MinMessageBytes || min(o.groupCount, o.connectionCount, o.maxInFlight, o.coresPerNode) < 1 {
+	if start == nil || o.messageBytes < client.MinMessageBytes || min(o.groupCount, o.connectionCount, o.maxInFlight, o.coresPerNode, o.nodeCount) < 1 {
 		return errors.New("-system must be korvel or nats, -bytes at least 128, and each count positive")
 	}
 	if o.clientProfilePath != "" && (o.system != "korvel" || o.executable != "" || o.profilePath != "" || o.shardCount != 0) {

@@ -24,7 +24,7 @@ type phaseReport struct {
 	MessagesPerSecond float64        `json:"messages_per_second"`
 	Acknowledgement   report.Latency `json:"ack"`
 	RetryCount        int            `json:"retries"`
-	// The server figures are sums over the three processes.
+	// The server figures are sums over the local processes.
 	ServerCores            float64 `json:"server_cores"`
 	CPUPerMessage          float64 `json:"cpu_us_per_message"`
 	WrittenBytesPerMessage float64 `json:"written_bytes_per_message"`

@@ -64,15 +64,15 @@ type natsSystem struct {
 
 func startNATS(ctx context.Context, o *options, load *generator) (system, error) {
 	s := &natsSystem{options: o}
-	addresses, err := findFreeAddresses(2 * nodeCount)
+	addresses, err := findFreeAddresses(2 * defaultNodeCount)
 	if err == nil {
 		s.directory, err = os.MkdirTemp("", "nats-")
 	}
-	for index := 0; index < nodeCount && err == nil; index++ {
-		err = s.startServer(index, addresses[index], addresses[nodeCount:])
+	for index := 0; index < defaultNodeCount && err == nil; index++ {
+		err = s.startServer(index, addresses[index], addresses[defaultNodeCount:])
 	}
 	for index := 0; index < o.connectionCount && err == nil; index++ {
-		err = retryUntilReady(ctx, func(context.Context) error { return s.openConnection(addresses[index%nodeCount], load) })
+		err = retryUntilReady(ctx, func(context.Context) error { return s.openConnection(addresses[index%defaultNodeCount], load) })
 	}
 	for index := 0; index < cmp.Or(o.shardCount, defaultStreamCount) && err == nil; index++ {
 		err = retryUntilReady(ctx, s.createStream)
@@ -143,8 +143,8 @@ func (s *natsSystem) createStream(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	name, leader := fmt.Sprint("s", len(s.streams)), fmt.Sprint("node", len(s.streams)%nodeCount)
-	stream, err := client.CreateStream(ctx, jetstream.StreamConfig{Name: name, Subjects: []string{name + ".*"}, Replicas: nodeCount})
+	name, leader := fmt.Sprint("s", len(s.streams)), fmt.Sprint("node", len(s.streams)%defaultNodeCount)
+	stream, err := client.CreateStream(ctx, jetstream.StreamConfig{Name: name, Subjects: []string{name + ".*"}, Replicas: defaultNodeCount})
 	if err != nil {
 		return err
 	}

@@ -188,11 +188,14 @@ func (n *Node) isRegistered() bool {
 	return topology != nil && topology.Nodes[n.config.NodeID].Address == n.config.AdvertiseAddress
 }
 
-// refreshTopology reports to the placement leader, which replies with any newer
-// topology. If the cached topology no longer leads there, it asks other nodes.
+// refreshTopology reports to the placement leader, which replies with any
+// changes. If the cached topology no longer leads there, it asks other nodes.
 func (n *Node) refreshTopology() error {
 	current := n.topology.Load()
-	report := nodeReport{Member: Member{n.config.NodeID, n.config.AdvertiseAddress, n.config.Zone}, GatewayOnly: n.config.GatewayOnly, TopologyVersion: current.Version}
+	report := nodeReport{
+		Member: Member{n.config.NodeID, n.config.AdvertiseAddress, n.config.Zone}, GatewayOnly: n.config.GatewayOnly,
+		TopologyVersion: current.Version, TopologyRevision: current.Revision, Utilization: n.meter.measureUtilization(),
+	}
 	if n.host != nil {
 		var err error
 		if report.LedShards, err = n.host.ListLedShards(); err != nil {
@@ -200,10 +203,11 @@ func (n *Node) refreshTopology() error {
 		}
 		report.IsDiskFull = n.host.GetStatistics().IsDiskFull
 	}
-	var newer *Topology
-	if err := n.callPlacement(n.ctx, placementReport, report, &newer); err != nil {
-		newer = n.sampleNewerTopology()
+	var update topologyUpdate
+	if err := n.callPlacement(n.ctx, placementReport, report, &update); err != nil {
+		update = topologyUpdate{Whole: n.sampleNewerTopology()}
 	}
+	newer := update.applyTo(current)
 	if newer == nil {
 		return nil
 	}

@@ -47,6 +47,7 @@ type Node struct {
 	host       *shard.Host // nil on a gateway-only node
 	failure    chan error
 	closeOnce  func() error
+	meter      utilizationMeter // belongs to runMembership
 	// initialReplicaID is this node's Raft ID if the cluster is created now. It
 	// is never stored beforehand, so no restored disk can claim it again (I8).
 	initialReplicaID shard.ReplicaID

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +15,7 @@ import (
 
 // The methods of the placement shard. Requests and replies are JSON.
 const (
-	placementReport    shard.Method = iota + 1 // nodeReport to *Topology
+	placementReport    shard.Method = iota + 1 // nodeReport to topologyUpdate
 	placementEditNode                          // nodeEdit to null
 	placementGetStatus                         // null to placementStatus
 )
@@ -29,11 +28,13 @@ var topologyKey = []byte("topology/v1")
 // nodeReport is a node's periodic heartbeat, which also registers it.
 type nodeReport struct {
 	Member
-	GatewayOnly     bool                          `json:"gateway_only,omitempty"`
-	IsDiskFull      bool                          `json:"is_disk_full,omitempty"`
-	TopologyVersion uint64                        `json:"topology_version"`
-	LedShards       map[shard.ID]shard.Membership `json:"led_shards,omitempty"`
-	receiveTime     time.Time
+	GatewayOnly      bool                        `json:"gateway_only,omitempty"`
+	IsDiskFull       bool                        `json:"is_disk_full,omitempty"`
+	TopologyVersion  uint64                      `json:"topology_version"`
+	TopologyRevision uint64                      `json:"topology_revision"`
+	Utilization      float64                     `json:"utilization,omitempty"`
+	LedShards        map[shard.ID]shard.LedShard `json:"led_shards,omitempty"`
+	receiveTime      time.Time
 }
 
 func (n *Node) callPlacement(ctx context.Context, method shard.Method, request, response any) error {
@@ -84,12 +85,17 @@ func (s *placementService) RunLeader(ctx context.Context) {
 	leader.runPlanner()
 }
 
-// runPlanner plans whenever the topology or the observations have changed.
+// runPlanner plans whenever the topology or the observations have changed,
+// and balances the measured load once in loadRoundReports.
 func (l *placementLeader) runPlanner() {
 	var plannedVersion uint64
 	var plannedFor observations
-	for shard.SleepContext(l.ctx, l.config.getReportInterval()/2) {
+	for step := 1; shard.SleepContext(l.ctx, l.config.getReportInterval()/2); step++ {
 		if err := l.updateTopology(func(next *Topology, observed observations) error {
+			if step%(2*loadRoundReports) == 0 {
+				balanceLoad(next, observed, l.summarizeLoad(observed))
+				return nil
+			}
 			if next.Version != plannedVersion || !reflect.DeepEqual(observed, plannedFor) {
 				planMoves(next, observed)
 			}
@@ -142,6 +148,7 @@ type placementLeader struct {
 
 	mutex    sync.Mutex
 	topology *Topology
+	deltas   []topologyDelta // the latest changes, oldest first
 	reports  map[shard.NodeID]nodeReport
 }
 
@@ -165,15 +172,13 @@ func (l *placementLeader) receiveReport(report nodeReport) (any, error) {
 	l.mutex.Lock()
 	l.reports[report.ID] = report
 	l.mutex.Unlock()
-	var newer *Topology
 	var err error
 	if l.getTopology().Nodes[report.ID].Member != report.Member {
 		err = l.updateTopology(func(*Topology, observations) error { return nil })
 	}
-	if topology := l.getTopology(); topology.Version > report.TopologyVersion {
-		newer = topology
-	}
-	return newer, err
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return buildUpdate(l.topology, l.deltas, report), err
 }
 
 // updateTopology registers the nodes that have reported, applies edit, and
@@ -184,14 +189,15 @@ func (l *placementLeader) updateTopology(edit func(next *Topology, observed obse
 	current, reports := l.getTopology(), l.copyReports()
 	next := current.buildNextVersion()
 	for id, report := range reports {
-		next.Nodes[id] = NodeRecord{report.Member, report.GatewayOnly, next.Nodes[id].Draining}
+		next.Nodes[id] = NodeRecord{report.Member, report.GatewayOnly, next.Nodes[id].Draining, next.Nodes[id].Offset}
 		// A node is ahead only after an unsafe recovery of the placement shard.
 		next.Version = max(next.Version, report.TopologyVersion+1)
 	}
 	if err := edit(next, l.summarizeReports(next, reports)); err != nil {
 		return err
 	}
-	if next.Version == current.Version+1 && maps.Equal(next.Nodes, current.Nodes) && maps.EqualFunc(next.Targets, current.Targets, slices.Equal) {
+	delta := computeDelta(current, next)
+	if delta.isEmpty() {
 		return nil
 	}
 	command, err := json.Marshal(next)
@@ -201,7 +207,7 @@ func (l *placementLeader) updateTopology(edit func(next *Topology, observed obse
 	if err == nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.topology = next
+		l.topology, l.deltas = next, append(l.deltas[max(0, len(l.deltas)+1-maxRetainedDeltas):], delta)
 		maps.DeleteFunc(l.reports, func(id shard.NodeID, _ nodeReport) bool { return current.Nodes[id].ID != 0 && next.Nodes[id].ID == 0 })
 	}
 	return err
@@ -224,11 +230,22 @@ func (l *placementLeader) summarizeReports(topology *Topology, reports map[shard
 		default:
 			observed.liveness[id] = LivenessLive
 		}
-		for led, membership := range report.LedShards {
+		for led, state := range report.LedShards {
 			if report.receiveTime.After(reports[observed.leaders[led]].receiveTime) {
-				observed.leaders[led], observed.memberships[led] = id, membership
+				observed.leaders[led], observed.memberships[led] = id, state.Membership
 			}
 		}
 	}
 	return observed
+}
+
+func (l *placementLeader) summarizeLoad(observed observations) measuredLoad {
+	load, reports := measuredLoad{map[shard.NodeID]float64{}, map[shard.ID]float64{}}, l.copyReports()
+	for id, report := range reports {
+		load.utilizations[id] = report.Utilization
+	}
+	for id, leader := range observed.leaders {
+		load.commandRates[id] = reports[leader].LedShards[id].CommandRate
+	}
+	return load
 }

@@ -37,6 +37,8 @@ type observations struct {
 	leaders     map[shard.ID]shard.NodeID
 }
 
+func (o observations) getLiveness(id shard.NodeID) Liveness { return o.liveness[id] }
+
 // nodeLoad counts shards by kind, because the kinds differ in cost. Index 0
 // holds the total.
 type nodeLoad [shard.KindGroup + 1]int
@@ -78,6 +80,7 @@ func newPlanner(topology *Topology, getLiveness func(shard.NodeID) Liveness) *pl
 	for id := range topology.Targets {
 		p.addLoad(id, 1)
 	}
+	p.addOffsets()
 	return p
 }
 
@@ -93,6 +96,14 @@ func (p *planner) setTargets(id shard.ID, targets []shard.NodeID) {
 	p.addLoad(id, -1)
 	p.topology.Targets[id] = targets
 	p.addLoad(id, 1)
+}
+
+// setLeader makes node, one of the shard's targets, its preferred leader.
+func (p *planner) setLeader(id shard.ID, node shard.NodeID) {
+	targets := slices.Clone(p.topology.Targets[id])
+	index := slices.Index(targets, node)
+	targets[0], targets[index] = targets[index], targets[0]
+	p.setTargets(id, targets)
 }
 
 func placeInitialReplicas(topology *Topology) {
@@ -111,7 +122,7 @@ func placeInitialReplicas(topology *Topology) {
 // while it has a leader, and its targets always include a quorum of its voters,
 // so a router can find the leader from the targets alone.
 func planMoves(topology *Topology, observed observations) {
-	p := newPlanner(topology, func(id shard.NodeID) Liveness { return observed.liveness[id] })
+	p := newPlanner(topology, observed.getLiveness)
 	incoming := map[shard.ID][]shard.NodeID{}
 	for id, membership := range observed.memberships {
 		incoming[id] = shard.SubtractNodes(topology.Targets[id], shard.ListNodes(membership.Voters))
@@ -235,11 +246,9 @@ func (p *planner) balanceLeaders() {
 func (p *planner) balanceLeader(id shard.ID) bool {
 	targets := p.topology.Targets[id]
 	current := p.nodes[targets[0]]
-	for index, node := range targets {
+	for _, node := range targets {
 		if other := p.nodes[node]; other.isEligible() && (current.mustBeEvacuated() || computeGain(id, current.leaders, other.leaders) > 0) {
-			targets = slices.Clone(targets)
-			targets[0], targets[index] = targets[index], targets[0]
-			p.setTargets(id, targets)
+			p.setLeader(id, node)
 			return true
 		}
 	}

@@ -31,6 +31,8 @@ type Status struct {
 type NodeStatus struct {
 	NodeRecord
 	Liveness Liveness `json:"liveness"`
+	// Utilization is the recent busy fraction of the node's processors, or 0 if it is unknown.
+	Utilization float64 `json:"utilization"`
 	// ReplicaCount includes replicas that are being moved to or from the node.
 	ReplicaCount int `json:"replica_count"`
 	LeaderCount  int `json:"leader_count"`
@@ -81,13 +83,15 @@ func (n *Node) GetStatus(ctx context.Context) Status {
 
 // placementStatus is the reply to placementGetStatus.
 type placementStatus struct {
-	Topology *Topology                 `json:"topology"`
-	Liveness map[shard.NodeID]Liveness `json:"liveness"`
+	Topology     *Topology                 `json:"topology"`
+	Liveness     map[shard.NodeID]Liveness `json:"liveness"`
+	Utilizations map[shard.NodeID]float64  `json:"utilizations"`
 }
 
 func (l *placementLeader) buildStatus() placementStatus {
 	topology := l.getTopology()
-	return placementStatus{topology, l.summarizeReports(topology, l.copyReports()).liveness}
+	observed := l.summarizeReports(topology, l.copyReports())
+	return placementStatus{topology, observed.liveness, l.summarizeLoad(observed).utilizations}
 }
 
 func describeNodes(placement placementStatus, shards []ShardStatus) []NodeStatus {
@@ -100,7 +104,7 @@ func describeNodes(placement placementStatus, shards []ShardStatus) []NodeStatus
 	}
 	var nodes []NodeStatus
 	for _, id := range placement.Topology.listNodeIDs() {
-		nodes = append(nodes, NodeStatus{placement.Topology.Nodes[id], cmp.Or(placement.Liveness[id], LivenessUnknown), replicaCounts[id], leaderCounts[id]})
+		nodes = append(nodes, NodeStatus{placement.Topology.Nodes[id], cmp.Or(placement.Liveness[id], LivenessUnknown), placement.Utilizations[id], replicaCounts[id], leaderCounts[id]})
 	}
 	return nodes
 }

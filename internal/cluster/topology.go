@@ -15,13 +15,16 @@ type NodeRecord struct {
 	Member
 	GatewayOnly bool `json:"gateway_only,omitempty"`
 	// Draining means that the operator has asked for the replicas to be moved off.
-	Draining bool `json:"draining,omitempty"`
+	Draining bool       `json:"draining,omitempty"`
+	Offset   LoadOffset `json:"load_offset,omitzero"`
 }
 
 // Topology is the state of the placement shard. It is immutable once published.
 type Topology struct {
-	ClusterID         uint64                      `json:"cluster_id"`
-	Version           uint64                      `json:"version"`
+	ClusterID uint64 `json:"cluster_id"`
+	Version   uint64 `json:"version"`
+	// Revision is random. It tells apart equal versions from before and after an unsafe recovery.
+	Revision          uint64                      `json:"revision"`
 	Layout            shard.Layout                `json:"layout"`
 	ReplicationFactor int                         `json:"replication_factor"`
 	Nodes             map[shard.NodeID]NodeRecord `json:"nodes"`
@@ -76,6 +79,7 @@ func (t *Topology) listInitialVoters(local shard.ReplicaID) map[shard.ID][]shard
 // buildNextVersion returns a copy whose maps, but not their slices, may be modified.
 func (t *Topology) buildNextVersion() *Topology {
 	next := *t
+	next.Revision = rand.Uint64()
 	next.Version, next.Nodes, next.Targets = t.Version+1, maps.Clone(t.Nodes), maps.Clone(t.Targets)
 	return &next
 }

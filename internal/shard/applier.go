@@ -82,9 +82,10 @@ type applyBatch struct {
 	message *raftpb.Message
 	// proposals belong to the batch's last commands: a leader proposes every
 	// command after the first entry of its term.
-	proposals []proposal
-	changes   []*raftpb.ConfChange
-	state     appliedState // after the batch
+	proposals    []proposal
+	changes      []*raftpb.ConfChange
+	state        appliedState // after the batch
+	commandCount int
 }
 
 func (r *replica) dispatchEntries(message *raftpb.Message) {
@@ -139,7 +140,7 @@ func (r *replica) executeBatch(batch *applyBatch) error {
 			a.state.Membership, batch.changes = next, append(batch.changes, change)
 		}
 	}
-	batch.state = a.state
+	batch.state, batch.commandCount = a.state, len(a.results)
 	return a.store.commitWrites(a.state, len(batch.changes) > 0)
 }
 
@@ -164,6 +165,7 @@ func (r *replica) finishApply(batch *applyBatch) {
 		return
 	}
 	r.applied, r.membership = batch.state.Applied, batch.state.Membership
+	r.recentCommandCount += float64(batch.commandCount)
 	r.log.evictCache(r.applied.Index)
 	if !r.isRestoring { // otherwise Raft already has the snapshot's newer membership
 		for _, change := range batch.changes {

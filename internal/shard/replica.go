@@ -12,6 +12,8 @@ import (
 
 const (
 	electionTicks = 6
+	// commandRateTicks is the time constant with which recentCommandCount decays.
+	commandRateTicks = 40
 	// maxEntryBytes is the size at which a Raft entry takes no more commands.
 	maxEntryBytes = 1 << 20
 	// A follower drops appends above these backlogs; the leader resends them.
@@ -49,6 +51,7 @@ type replica struct {
 	// offeredSnapshot is set while Raft decides whether to accept it.
 	offeredSnapshot    *stagedSnapshot
 	previousLeaderWork chan struct{} // closes when the last RunLeader returns
+	recentCommandCount float64
 	createdTick        int
 	lastContactTick    int // of the last message from a leader
 	// absentVoters and ignoredHeartbeatCount track an unverified replica.
@@ -156,6 +159,7 @@ func (r *replica) stepMessage(message *raftpb.Message) {
 }
 
 func (r *replica) tick() {
+	r.recentCommandCount -= r.recentCommandCount / commandRateTicks
 	if r.isRestoring {
 		return
 	}

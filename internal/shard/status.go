@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -116,13 +117,20 @@ func (h *Host) GetLeader(id ID) (node NodeID, term uint64) {
 	return NodeID(r.leaderHint.Load()), 0
 }
 
-// ListLedShards returns the membership of each shard that this node leads.
-func (h *Host) ListLedShards() (map[ID]Membership, error) {
-	led := map[ID]Membership{}
+// LedShard is a shard as its leader sees it.
+type LedShard struct {
+	Membership Membership `json:"membership"`
+	// CommandRate is a moving average of the commands applied per second.
+	CommandRate float64 `json:"command_rate,omitempty"`
+}
+
+// ListLedShards returns the shards that this node leads.
+func (h *Host) ListLedShards() (map[ID]LedShard, error) {
+	led := map[ID]LedShard{}
 	if err := h.runOnLoop(func() error {
 		for id, r := range h.getReplicas() {
 			if r.leadership.Load() != nil {
-				led[id] = r.membership
+				led[id] = LedShard{r.membership, math.Round(r.recentCommandCount / commandRateTicks / h.config.TickInterval.Seconds())}
 			}
 		}
 		return nil
