@@ -141,8 +141,9 @@ func planMoves(topology *Topology, observed observations) {
 			settled = append(settled, id)
 		}
 	}
+	minimum := p.findMinimumReplicas()
 	for _, id := range settled {
-		p.rebalanceReplica(id)
+		p.rebalanceReplica(id, minimum)
 	}
 	p.balanceLeaders()
 }
@@ -159,9 +160,21 @@ func (p *planner) evacuateReplica(id shard.ID, sources []shard.NodeID) bool {
 	return index >= 0
 }
 
+// findMinimumReplicas returns the lowest count of each kind on an eligible node.
+func (p *planner) findMinimumReplicas() (minimum nodeLoad) {
+	for index, node := range p.eligible {
+		for kind, count := range node.replicas {
+			if index == 0 || count < minimum[kind] {
+				minimum[kind] = count
+			}
+		}
+	}
+	return minimum
+}
+
 // rebalanceReplica makes a move that improves the spread over zones, or that
 // keeps it and evens out the replica counts.
-func (p *planner) rebalanceReplica(id shard.ID) {
+func (p *planner) rebalanceReplica(id shard.ID, minimum nodeLoad) {
 	sources := slices.Clone(p.topology.Targets[id])
 	if slices.ContainsFunc(sources, func(node shard.NodeID) bool { return !p.nodes[node].isEligible() }) {
 		return
@@ -169,6 +182,9 @@ func (p *planner) rebalanceReplica(id shard.ID) {
 	slices.SortStableFunc(sources, func(a, b shard.NodeID) int { return p.nodes[b].replicas[id.Kind()] - p.nodes[a].replicas[id.Kind()] })
 	for _, node := range sources {
 		source, zones := p.nodes[node], p.listOtherZones(id, node)
+		if countZone(zones, source.Zone) == 0 && computeGain(id, source.replicas, minimum) <= 0 {
+			continue // no destination can be better, which saves a search of all nodes
+		}
 		destination, overlap := p.selectDestination(id, zones)
 		if destination != nil && cmp.Or(countZone(zones, source.Zone)-overlap, computeGain(id, source.replicas, destination.replicas)) > 0 {
 			p.moveReplica(id, node, destination)

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,7 @@ import (
 )
 
 const (
+	maxReadinessShards     = 24
 	readinessTimeout       = 500 * time.Millisecond
 	connectionExpiryPeriod = 10 * time.Minute
 )
@@ -144,12 +146,16 @@ func (g *Gateway) CheckReadiness(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	results := make(chan error, len(g.shardWindows))
-	for id := range g.shardWindows {
+	// A fixed sample keeps the checks of a large cluster from connecting every pair of nodes.
+	ids := g.layout.ListShards(shard.KindAccount, shard.KindGroup)
+	rand.New(rand.NewPCG(g.id, 0)).Shuffle(len(ids), reflect.Swapper(ids))
+	ids = ids[:min(len(ids), maxReadinessShards)]
+	results := make(chan error, len(ids))
+	for _, id := range ids {
 		servicepb.GetHeads.CallAsync(ctx, g.router, id, &servicepb.HeadsRequest{}, func(_ *servicepb.HeadsResponse, err error) { results <- err })
 	}
 	var failures []error
-	for range g.shardWindows {
+	for range ids {
 		select {
 		case err := <-results:
 			failures = append(failures, err)
@@ -158,8 +164,8 @@ func (g *Gateway) CheckReadiness(ctx context.Context) error {
 		}
 	}
 	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
-	if 2*len(failures) >= len(g.shardWindows) {
-		return fmt.Errorf("%d of %d shards are unreachable, for example: %w", len(failures), len(g.shardWindows), failures[0])
+	if 2*len(failures) >= len(ids) {
+		return fmt.Errorf("%d of %d shards are unreachable, for example: %w", len(failures), len(ids), failures[0])
 	}
 	return nil
 }
