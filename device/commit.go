@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/device/internal/backoff"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -84,7 +85,7 @@ func (g *group) commit(ctx context.Context, plan commitPlan) (Position, error) {
 			_ = g.catchUp(ctx)
 			return result.accepted, nil
 		}
-		if err := sleep(ctx, computeConflictDelay(result.conflict, attemptCount)); err != nil {
+		if err := backoff.Sleep(ctx, computeConflictDelay(result.conflict, attemptCount)); err != nil {
 			return Position{}, err
 		}
 	}
@@ -99,7 +100,7 @@ func computeConflictDelay(conflict *korvelv1.Conflict, attemptCount int) time.Du
 	if conflict.GetReservedMs() > 0 || conflict.GetSubmitProposal() {
 		return 0
 	}
-	return max(time.Duration(conflict.GetRetryAfterMs())*time.Millisecond, computeBackoff(attemptCount-1, maxQueuedCommitDelay))
+	return max(time.Duration(conflict.GetRetryAfterMs())*time.Millisecond, backoff.ComputeDelay(attemptCount-1, maxQueuedCommitDelay))
 }
 
 // attemptCommit submits plan once, on the local state. conflict is the previous attempt's.

@@ -2,7 +2,6 @@ package device
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -124,26 +123,4 @@ func waitForChannel[T any](ctx context.Context, channel <-chan T) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	if duration <= 0 {
-		return context.Cause(ctx)
-	}
-	return waitForChannel(ctx, time.After(duration))
-}
-
-// drawJitter returns a uniformly random duration in [0, limit].
-func drawJitter(limit time.Duration) time.Duration {
-	return rand.N(max(limit, 0) + 1)
-}
-
-// computeBackoff returns the delay after failureCount failures: none after the first, then a
-// jittered delay that doubles up to limit.
-func computeBackoff(failureCount int, limit time.Duration) time.Duration {
-	if failureCount <= 1 {
-		return 0
-	}
-	delay := min(5*time.Millisecond<<min(failureCount, 24), limit)
-	return delay/2 + drawJitter(delay/2)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/device/internal/backoff"
 	"korvel.example/korvel/device/transport"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -234,7 +235,7 @@ func (d *Device) runTask(ctx context.Context, t *task, step func(context.Context
 
 // retry calls step, with backoff, until it succeeds or ctx ends.
 func (d *Device) retry(ctx context.Context, step func(context.Context) error) {
-	for failureCount := 0; sleep(ctx, computeBackoff(failureCount, maxRetryDelay)) == nil; failureCount++ {
+	for failureCount := 0; backoff.Sleep(ctx, backoff.ComputeDelay(failureCount, maxRetryDelay)) == nil; failureCount++ {
 		err := step(ctx)
 		if err == nil || ctx.Err() != nil {
 			return

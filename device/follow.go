@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"korvel.example/korvel/device/internal/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -186,7 +187,7 @@ func (g *group) ensureCurrent(ctx context.Context) error {
 				return &missingLeafError{g.device.User(), g.id}
 			}
 		}
-		if err := sleep(ctx, computeBackoff(attemptCount, maxConflictDelay)); err != nil {
+		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
 			return err
 		}
 		if _, err := g.attemptResync(ctx); err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/device/internal/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -42,7 +43,7 @@ func (a *account) useGeneration(ctx context.Context, operationType virtualclient
 		if !isOutdated || errors.Is(err, mls.ErrInvalidKeyPackage) {
 			return err
 		}
-		if err := errors.Join(a.sync(ctx), sleep(ctx, computeBackoff(attemptCount, maxConflictDelay))); err != nil {
+		if err := errors.Join(a.sync(ctx), backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay))); err != nil {
 			return err
 		}
 	}
@@ -169,7 +170,7 @@ func (d *Device) consumeOperation(operation *virtualclient.Operation) {
 	if d.keyring.Consume(operation); operation != nil && d.writer != nil {
 		d.scheduleTask(&d.keyringTask, func(ctx context.Context) error {
 			defer d.saveKeyring()
-			return sleep(ctx, keyringSaveDelay)
+			return backoff.Sleep(ctx, keyringSaveDelay)
 		})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/device/internal/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -183,7 +184,7 @@ func (a *account) ensureCredential(ctx context.Context) (err error) {
 		a.mutex.Unlock()
 		if !isLost && isCurrent {
 			return nil
-		} else if err = sleep(ctx, computeBackoff(attemptCount-1, maxConflictDelay)); err != nil {
+		} else if err = backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount-1, maxConflictDelay)); err != nil {
 			return err
 		} else if isLost && isCurrent {
 			// A transfer that is on its way is sealed in the inner epoch that a resync leaves.

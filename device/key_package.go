@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"korvel.example/korvel/device/internal/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -104,7 +105,7 @@ func (d *Device) fillPool(ctx context.Context) error {
 		return err
 	}
 	defer d.account.uploadMutex.unlock()
-	for delay := drawJitter(maxReplenishDelay); ; delay = 0 {
+	for delay := backoff.DrawJitter(maxReplenishDelay); ; delay = 0 {
 		request := &korvelv1.Request{Body: &korvelv1.Request_CountKeyPackages{CountKeyPackages: &korvelv1.CountKeyPackagesRequest{}}}
 		response, err := d.account.call(ctx, request)
 		availableCount, hasLastResort := response.GetKeyPackageCount().GetAvailableCount(), response.GetKeyPackageCount().GetHasLastResort()
@@ -112,7 +113,7 @@ func (d *Device) fillPool(ctx context.Context) error {
 			return err
 		} else if delay == 0 || !hasLastResort {
 			return d.uploadKeyPackages(withPriority(ctx, priorityRetry), max(d.config.KeyPackageCount-int(availableCount), 0), !hasLastResort)
-		} else if err := sleep(ctx, delay); err != nil {
+		} else if err := backoff.Sleep(ctx, delay); err != nil {
 			return err
 		}
 	}

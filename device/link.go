@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"korvel.example/korvel/device/internal/backoff"
 	"korvel.example/korvel/device/internal/storepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -98,7 +99,7 @@ func (l *Link) Wait(ctx context.Context) (*Device, error) {
 	for !l.isComplete {
 		response, err := l.device.call(ctx, request)
 		if hasCode(err, korvelv1.Error_NOT_FOUND) {
-			err = sleep(ctx, linkPollDelay)
+			err = backoff.Sleep(ctx, linkPollDelay)
 		} else if err == nil {
 			err = l.join(ctx, response.GetLink())
 			l.isComplete = err == nil
@@ -200,7 +201,7 @@ func (a *account) addDevice(ctx context.Context, keyPackage *mls.KeyPackage) err
 	}
 	defer a.operationMutex.unlock()
 	for attemptCount := 0; !readLocked(a, func() bool { return a.hasInnerLeaf(key) }); attemptCount++ {
-		if err := errors.Join(sleep(ctx, computeBackoff(attemptCount, maxConflictDelay)), a.attemptLink(ctx, keyPackage)); err != nil {
+		if err := errors.Join(backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)), a.attemptLink(ctx, keyPackage)); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/device/internal/backoff"
 	"korvel.example/korvel/virtualclient"
 )
 
@@ -60,7 +61,7 @@ func (d *Device) scheduleMaintenance() {
 		interval = min(interval, d.config.SelfUpdateInterval)
 	}
 	if c := d.connection.Load(); c != nil {
-		c.maintenanceTimer.Reset(interval/2 + drawJitter(interval/2))
+		c.maintenanceTimer.Reset(interval/2 + backoff.DrawJitter(interval/2))
 	}
 }
 

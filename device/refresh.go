@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/device/internal/backoff"
 	"korvel.example/korvel/device/transport"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -119,14 +120,14 @@ func (d *Device) scheduleRefreshes() {
 
 // takeOverRefresh enables the refresh once no sibling has made progress for TakeoverTimeout.
 func (d *Device) takeOverRefresh(ctx context.Context) error {
-	timeout := d.config.TakeoverTimeout + drawJitter(d.config.TakeoverTimeout/4)
+	timeout := d.config.TakeoverTimeout + backoff.DrawJitter(d.config.TakeoverTimeout/4)
 	for {
 		revocationCount := d.account.revocationCount.Load()
 		remaining := timeout - d.refresher.getTimeSinceProgress()
 		if remaining <= 0 || d.refresher.enabledCount.Load() >= revocationCount {
 			d.enableRefresh(revocationCount)
 			return nil
-		} else if err := sleep(ctx, remaining); err != nil {
+		} else if err := backoff.Sleep(ctx, remaining); err != nil {
 			return err
 		}
 	}
@@ -169,7 +170,7 @@ func (g *group) attemptRefresh(ctx context.Context, previous attemptResult, uses
 		return attemptResult{}, g.join(ctx)
 	} else if !usesState || view.status != statusActive {
 		return g.attemptResync(ctx)
-	} else if err := sleep(ctx, computeConflictDelay(previous.conflict, 0)); err != nil {
+	} else if err := backoff.Sleep(ctx, computeConflictDelay(previous.conflict, 0)); err != nil {
 		return attemptResult{}, err
 	}
 	isCurrent, err := g.replayShortBacklog(ctx, previous.conflict)

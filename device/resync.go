@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"korvel.example/korvel/device/internal/backoff"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -43,7 +44,7 @@ func (g *group) attemptResync(ctx context.Context) (result attemptResult, err er
 	if err != nil {
 		return result, err
 	}
-	return result, sleep(ctx, time.Duration(result.conflict.GetRetryAfterMs())*time.Millisecond)
+	return result, backoff.Sleep(ctx, time.Duration(result.conflict.GetRetryAfterMs())*time.Millisecond)
 }
 
 func (g *group) prepareResync(response *korvelv1.GetGroupInfoResponse, seenEpoch uint64, generation generation) (*submission, error) {
@@ -96,7 +97,7 @@ func (d *Device) ResyncGroup(ctx context.Context, id GroupID) error {
 			return err
 		} else if result.accepted.Sequence != 0 {
 			return g.ensureCurrent(ctx)
-		} else if err := sleep(ctx, computeBackoff(attemptCount, maxConflictDelay)); err != nil {
+		} else if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
 			return err
 		}
 	}
@@ -111,6 +112,6 @@ func (t *transaction) verifyExternalKey(publishedKey []byte) {
 	}
 	if expectedKey, err := t.mls.ExternalPublicKey(); err == nil && !bytes.Equal(publishedKey, expectedKey) {
 		t.group.device.config.Logger.Warn("GroupInfo has a wrong external_pub", "group", t.group.id, "epoch", t.epoch)
-		t.repairTime = computeDueTime(drawJitter(proposalDelayPerMember * time.Duration(min(t.memberCount, externalKeyVerifierCount))))
+		t.repairTime = computeDueTime(backoff.DrawJitter(proposalDelayPerMember * time.Duration(min(t.memberCount, externalKeyVerifierCount))))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"korvel.example/korvel/device/internal/backoff"
 	"korvel.example/korvel/device/internal/storepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -51,7 +52,7 @@ func (d *Device) Send(ctx context.Context, id GroupID, plaintext []byte) (Positi
 		default:
 			return position, err
 		}
-		if err := errors.Join(err, sleep(ctx, computeBackoff(attemptCount-1, maxConflictDelay))); err != nil {
+		if err := errors.Join(err, backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount-1, maxConflictDelay))); err != nil {
 			return Position{}, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/device/internal/backoff"
 	"korvel.example/korvel/device/internal/storepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -142,7 +143,7 @@ func (t *transaction) dropState(status groupStatus, maxDelay time.Duration) {
 	g := t.group
 	g.mutex.Lock()
 	g.lossCount = min(g.lossCount+1, 32)
-	delay := drawJitter(maxDelay) + computeBackoff(2*int(g.lossCount)-1, maxResyncBackoff)
+	delay := backoff.DrawJitter(maxDelay) + backoff.ComputeDelay(2*int(g.lossCount)-1, maxResyncBackoff)
 	g.mutex.Unlock()
 	t.groupState = groupState{tree: t.tree}
 	t.status, t.repairTime, t.updateTime = status, computeDueTime(delay), 0
@@ -175,7 +176,7 @@ func (t *transaction) enterEpoch(next *mls.Group, ownLeaf *mls.LeafNode, operati
 func (t *transaction) scheduleSelfUpdate(minDelay, delayPerMember time.Duration) {
 	t.updateTime = 0
 	if interval := t.group.device.config.SelfUpdateInterval; interval > 0 {
-		t.updateTime = computeDueTime(minDelay + drawJitter(min(minDelay/4+t.scaleByMembers(delayPerMember), interval)))
+		t.updateTime = computeDueTime(minDelay + backoff.DrawJitter(min(minDelay/4+t.scaleByMembers(delayPerMember), interval)))
 	}
 }
 
@@ -214,7 +215,7 @@ func (t *transaction) applyRecord(record *korvelv1.Record, isAccountCurrent bool
 func (t *transaction) addProposals(proposals ...[]byte) {
 	t.proposals = slices.Concat(t.proposals, proposals)
 	if references, _ := t.selectProposals(proposals, nil); len(references) > 0 && t.repairTime == 0 {
-		t.repairTime = computeDueTime(drawJitter(t.scaleByMembers(proposalDelayPerMember)))
+		t.repairTime = computeDueTime(backoff.DrawJitter(t.scaleByMembers(proposalDelayPerMember)))
 	}
 }
 

@@ -7,11 +7,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
 
+	"korvel.example/korvel/device/internal/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -123,7 +123,7 @@ func (c *Client) maintainConnection() {
 		}
 		c.setConnection(nil, fmt.Errorf("node %s: %w", conn.address, err))
 		if failureCount++; failureCount >= len(nodes.addresses) {
-			sleep(c.ctx, computeBackoff(failureCount/len(nodes.addresses)))
+			waitBeforeRetry(c.ctx, nil, failureCount/len(nodes.addresses))
 		}
 	}
 }
@@ -188,22 +188,11 @@ func (c *Client) dispatchPushes(frame *korvelv1.ServerFrame) {
 	}
 }
 
-// computeBackoff returns a jittered delay that doubles with attemptCount up to 480 ms.
-func computeBackoff(attemptCount int) time.Duration {
-	return addJitter(10 * time.Millisecond << min(attemptCount, 5))
-}
-
-func computeRetryDelay(refusal *korvelv1.Error, attemptCount int) time.Duration {
-	return max(computeBackoff(attemptCount), addJitter(time.Duration(refusal.RetryAfterMs)*time.Millisecond))
-}
-
-func addJitter(delay time.Duration) time.Duration {
-	return delay + rand.N(delay/2+1)
-}
-
-func sleep(ctx context.Context, delay time.Duration) {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
+// waitBeforeRetry sleeps for a backoff that grows with attemptCount, and at least for the delay that
+// refusal, which may be nil, requests. It returns early if ctx ends.
+func waitBeforeRetry(ctx context.Context, refusal *korvelv1.Error, attemptCount int) {
+	const maxBackoff = 480 * time.Millisecond
+	requested := time.Duration(refusal.GetRetryAfterMs()) * time.Millisecond
+	// The offset skips the attempts that ComputeDelay repeats at once. Callers check ctx.
+	_ = backoff.Sleep(ctx, max(backoff.ComputeDelay(attemptCount+2, maxBackoff), requested+backoff.DrawJitter(requested/2)))
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/device/internal/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -66,7 +67,7 @@ func (s monitoredSocket) Read(buffer []byte) (int, error) {
 // ticks instead of reading the clock, so that a suspension of this process is not a node failure.
 func (c *connection) monitorHealth(readTimeout time.Duration) {
 	var silentFor, unansweredFor, unavailableFor time.Duration
-	for sleep(c.ctx, healthInterval); c.ctx.Err() == nil; sleep(c.ctx, healthInterval) {
+	for backoff.Sleep(c.ctx, healthInterval) == nil {
 		silentFor += healthInterval
 		switch {
 		case c.health.hasRead.Swap(false):

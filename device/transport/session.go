@@ -104,7 +104,7 @@ func (s *Session) authenticate(conn *connection, attemptCount int) {
 		switch refusal := response.GetError(); {
 		case s.ctx.Err() != nil:
 		case refusal.GetCode().IsRetryable():
-			sleep(conn.ctx, computeRetryDelay(refusal, attemptCount))
+			waitBeforeRetry(conn.ctx, refusal, attemptCount)
 			s.reauthenticate(conn, attemptCount+1)
 		case refusal != nil:
 			s.end(refusal)
@@ -211,9 +211,9 @@ func (s *Session) Call(ctx context.Context, request *korvelv1.Request) (*korvelv
 		case conn.ctx.Err() != nil:
 		case getCallOptions(ctx).hasPriority:
 			// The delay of a refusal is meant for ordinary traffic.
-			sleep(ctx, computeBackoff(attemptCount))
+			waitBeforeRetry(ctx, nil, attemptCount)
 		default:
-			sleep(ctx, computeRetryDelay(refusal, attemptCount))
+			waitBeforeRetry(ctx, refusal, attemptCount)
 		}
 	}
 }
