@@ -17,6 +17,8 @@ const (
 	// minAdmissionRate, per interval, keeps a few refusals on an idle node from raising the delay.
 	minAdmissionRate = 100
 	maxRetryDelay    = 3 * time.Second
+	// maxRetryDelayIncrease, per interval, keeps the delay below the age of the overload.
+	maxRetryDelayIncrease = controlInterval / 3
 )
 
 // controlLoad adapts the windows, the retry delay and the push delay until the gateway closes.
@@ -31,7 +33,8 @@ func (g *Gateway) controlLoad(maxPushDelay time.Duration) {
 		// A refusal costs CPU too, so a growing backlog of retries must return less often.
 		refusalRate += (float64(a.refusedCount.Swap(0)) - refusalRate) * smoothingFactor
 		admissionRate += (float64(a.admittedCount.Swap(0)) - admissionRate) * smoothingFactor
-		a.retryDelay.Store(int64(float64(retryDelayPerRefusal) * refusalRate / max(admissionRate, minAdmissionRate)))
+		delay := time.Duration(float64(retryDelayPerRefusal) * refusalRate / max(admissionRate, minAdmissionRate))
+		a.retryDelay.Store(int64(min(delay, a.getRetryDelay()+maxRetryDelayIncrease)))
 		g.pushDelay.adjustDelay(maxPushDelay)
 	}
 }

@@ -18,7 +18,7 @@ import (
 
 // authenticationBytes is the cost of an authentication. It exceeds the size of the request, so that
 // a reconnect storm is shed before it causes subscriptions and synchronisation.
-const authenticationBytes = 28 << 10
+const authenticationBytes = 8 << 10
 
 const authenticationTimeout = 30 * time.Second
 

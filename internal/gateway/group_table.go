@@ -117,10 +117,10 @@ func (t *groupTable) takeBatch(request *servicepb.StreamRequest) func(*servicepb
 		entries[comparisonCount+index].Users = users[index : index+1]
 	}
 	for index, id := range ids {
-		topic := t.topics[id]
-		t.topics[id], t.inFlight[id] = topic, true
-		if entries[index].Key = ids[index][:]; index < comparisonCount {
-			entries[index].KnownSequence = topic.head
+		// A head may overtake pushes. Its records then save every subscriber a fetch.
+		if entries[index].Key = ids[index][:]; !t.inFlight[id] {
+			topic := t.topics[id]
+			t.topics[id], t.inFlight[id], entries[index].KnownSequence = topic, true, topic.head
 		}
 		request.Subscribe.Topics = append(request.Subscribe.Topics, &entries[index])
 	}

@@ -120,6 +120,18 @@ func TestRecordsMissedInLeaderChangeArePushed(t *testing.T) {
 	})
 }
 
+func TestSubscriptionThatOvertakesAPushCausesNoFetch(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		b.returnsMissedRecords = true
+		b.appendRecord(testGroup, nil, []string{"kofi", "ama"}, nil)
+		s := connectClient(t, g).openSession("kofi", testGroup)
+		b.interceptPush.Store(new(func(send func()) { time.AfterFunc(streamPollInterval/2, send) }))
+		b.appendRecord(testGroup, nil, nil, nil)
+		connectClient(t, g).openSession("ama", testGroup)
+		s.expectPushes(2, 2)
+	})
+}
+
 func TestBlockedReadersDoNotDelayBatchedPushes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const delay = 5 * flushInterval

@@ -12,7 +12,7 @@ import (
 )
 
 // subscriptionBytes is the cost of one queued subscription.
-const subscriptionBytes = 256
+const subscriptionBytes = 96
 
 var errDeviceInactive = korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "the session's device is not an active device of its user: enrol or link it, then authenticate again")
 
