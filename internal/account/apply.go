@@ -28,6 +28,8 @@ type Change struct {
 	Account *accountpb.Account
 	// The account's cursors before the command.
 	PreviousSequence, PreviousMembershipVersion uint64
+	// Memberships has one entry for each version after PreviousMembershipVersion.
+	Memberships []*korvelv1.Membership
 	// IsVisible is true if the account's AccountUpdate changed.
 	IsVisible bool
 	// HasRevocation is true if the command revoked a device.

@@ -122,6 +122,16 @@ func BuildUpdate(reader shard.Reader, user string, cursors *korvelv1.SyncAccount
 	return update
 }
 
+// BuildUpdate returns the update that c describes, or nil if that needs rows of the store.
+func (c *Change) BuildUpdate(unixMs int64) *korvelv1.AccountUpdate {
+	update := BuildHead(c.Account, unixMs)
+	if update.HeadSequence != c.PreviousSequence || update.MembershipVersion != c.PreviousMembershipVersion+uint64(len(c.Memberships)) {
+		return nil
+	}
+	update.AfterMembershipVersion, update.Memberships = c.PreviousMembershipVersion, c.Memberships
+	return update
+}
+
 func appendMembershipChanges(reader shard.Reader, user string, update *korvelv1.AccountUpdate, maxBytes int) {
 	start := tableChange.buildUserKey(user, encodeUint64(update.AfterMembershipVersion+1))
 	end := tableChange.buildUserKey(user, encodeUint64(update.MembershipVersion+1))

@@ -67,6 +67,7 @@ func (e *editor) replaceMembership(previousRow *accountpb.MembershipRow, next *k
 		e.deleteRow(tableChange, encodeUint64(previousRow.Version))
 	}
 	e.MembershipVersion++
+	e.change.Memberships = append(e.change.Memberships, next)
 	row := &accountpb.MembershipRow{Membership: next, Version: e.MembershipVersion}
 	e.setRow(tableMembership, next.GroupId, row)
 	e.setRow(tableChange, encodeUint64(row.Version), next)

@@ -15,6 +15,9 @@ const (
 	baseTerm         = time.Second
 	termPerMember    = 400 * time.Microsecond
 	maxTermDoublings = 3
+	// A resync first downloads a pruned tree, which is up to five times the size of its commit.
+	resyncTermFactor = 6
+	maxTerm          = 30 * time.Second
 	// A refresher gets reservationQuota turns, and more only after quotaResetDelay without one.
 	reservationQuota = 5
 	quotaResetDelay  = 30 * time.Second
@@ -58,10 +61,10 @@ type waiter struct {
 	Refresher
 	// requestCount is the number of the user's requests between Enter and Exit. While it is zero,
 	// the waiter keeps its position until deadline.
-	requestCount    int
-	deadline        time.Time
-	needsOwnEpoch   bool
-	invitationCount int
+	requestCount            int
+	deadline                time.Time
+	isResync, needsOwnEpoch bool
+	invitationCount         int
 	// isInvited and proposal refer to the current epoch.
 	isInvited bool
 	proposal  *HeldProposal
@@ -133,7 +136,7 @@ func (s *Schedule) Enter(arrival Arrival, memberCount int, now time.Time) bool {
 		w = &waiter{}
 		s.queue = append(s.queue, w)
 	}
-	w.Refresher = arrival.Refresher
+	w.Refresher, w.isResync = arrival.Refresher, arrival.IsExternal
 	w.requestCount++
 	if arrival.Proposal != nil {
 		w.proposal = arrival.Proposal
@@ -242,7 +245,11 @@ func (s *Schedule) findWaiter(user string) *waiter {
 }
 
 func (s *Schedule) computeTerm(w *waiter, now time.Time) time.Duration {
-	return computeReservationTerm(s.memberCount, s.countTurns(w.Refresher, now))
+	memberCount := s.memberCount
+	if w.isResync {
+		memberCount *= resyncTermFactor
+	}
+	return min(computeReservationTerm(memberCount, s.countTurns(w.Refresher, now)), maxTerm)
 }
 
 func computeReservationTerm(memberCount, earlierTurnCount int) time.Duration {

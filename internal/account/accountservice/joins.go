@@ -19,25 +19,43 @@ const (
 	sweepInterval        = 10 * time.Second
 )
 
-func (s *service) prepareJoins(ctx context.Context, request *servicepb.PrepareJoinRequest) (*servicepb.PrepareJoinResponse, error) {
-	command := &accountpb.Command{Body: &accountpb.Command_PrepareJoin{PrepareJoin: request}}
-	result, err := s.proposeCommand(ctx, command)
-	if result != nil && len(result.BlockingAttempts) > 0 {
-		// Usually a commit lost its epoch and is retried before the group has reported that.
-		if err := s.resolveAttempts(ctx, result.BlockingAttempts); err != nil {
-			return &servicepb.PrepareJoinResponse{Error: servicepb.ConvertError(err)}, nil
-		}
-		result, err = s.proposeCommand(ctx, command)
+func (s *service) servePrepareJoins(request shard.Request) {
+	servicepb.PrepareJoins.Serve(request, func(input *servicepb.PrepareJoinRequest, reply func(*servicepb.PrepareJoinResponse, error)) {
+		ctx, command := request.Context, &accountpb.Command{Body: &accountpb.Command_PrepareJoin{PrepareJoin: input}}
+		s.proposeCommandAsync(ctx, command, func(result *account.Result, err error) {
+			if result != nil && len(result.BlockingAttempts) > 0 {
+				go func() { reply(s.retryPrepareJoins(ctx, command, result.BlockingAttempts)) }()
+			} else {
+				reply(buildPrepareResponse(result, err))
+			}
+		})
+	})
+}
+
+// retryPrepareJoins first resolves the attempts that hold the KeyPackages. Usually a commit lost its
+// epoch and is retried before the group has reported that.
+func (s *service) retryPrepareJoins(ctx context.Context, command *accountpb.Command, blocking []*servicepb.JoinAttempt) (*servicepb.PrepareJoinResponse, error) {
+	if err := s.resolveAttempts(ctx, blocking); err != nil {
+		return &servicepb.PrepareJoinResponse{Error: servicepb.ConvertError(err)}, nil
 	}
+	return buildPrepareResponse(s.proposeCommand(ctx, command))
+}
+
+func buildPrepareResponse(result *account.Result, err error) (*servicepb.PrepareJoinResponse, error) {
 	if result == nil {
 		return nil, err
 	}
 	return &servicepb.PrepareJoinResponse{Error: servicepb.ConvertError(err)}, nil
 }
 
-func (s *service) applyReports(ctx context.Context, reports *servicepb.MembershipReports) (*servicepb.Empty, error) {
-	_, err := s.proposeCommand(ctx, &accountpb.Command{Body: &accountpb.Command_Reports{Reports: reports}})
-	return &servicepb.Empty{}, err
+func (s *service) serveReports(request shard.Request) {
+	servicepb.ReportMemberships.Serve(request, func(reports *servicepb.MembershipReports, reply func(*servicepb.Empty, error)) {
+		s.proposeCommandAsync(request.Context, buildReportsCommand(reports), func(_ *account.Result, err error) { reply(&servicepb.Empty{}, err) })
+	})
+}
+
+func buildReportsCommand(reports *servicepb.MembershipReports) *accountpb.Command {
+	return &accountpb.Command{Body: &accountpb.Command_Reports{Reports: reports}}
 }
 
 // callGroupShards partitions items by group shard and calls the shards concurrently, so that an
@@ -67,7 +85,7 @@ func (s *service) resolveAttempts(ctx context.Context, attempts []*servicepb.Joi
 	return callGroupShards(s.router.Layout(), attempts, func(id shard.ID, batch []*servicepb.JoinAttempt) error {
 		reports, err := servicepb.ResolveJoins.Call(ctx, s.router, id, &servicepb.ResolveJoinRequest{Attempts: batch})
 		if err == nil {
-			_, err = s.applyReports(ctx, reports)
+			_, err = s.proposeCommand(ctx, buildReportsCommand(reports))
 		}
 		return err
 	})

@@ -15,6 +15,8 @@ const (
 	// idle period is pushed immediately.
 	publishInterval = 5 * time.Millisecond
 	maxPushBytes    = 128 << 10
+	// maxMergedMemberships is the number of memberships above which a push is read from the store.
+	maxMergedMemberships = 1024
 )
 
 // publisher merges the changes of each account into one push per round.
@@ -36,6 +38,8 @@ func (p *publisher) enqueueChange(change *account.Change) {
 	merged, found := p.changes[change.User]
 	if !found {
 		merged = *change
+	} else if len(merged.Memberships) < maxMergedMemberships {
+		merged.Memberships = append(merged.Memberships, change.Memberships...)
 	}
 	merged.Account = change.Account
 	p.changes[change.User] = merged
@@ -62,6 +66,10 @@ func (p *publisher) publishChanges(ctx context.Context) {
 }
 
 func (p *publisher) publishChange(change account.Change) error {
+	if update := change.BuildUpdate(time.Now().UnixMilli()); update != nil && len(update.Memberships) <= maxMergedMemberships {
+		p.config.PublishUpdate(p.replica.ShardID(), change.User, update)
+		return nil
+	}
 	cursors := &korvelv1.SyncAccountRequest{AfterSequence: change.PreviousSequence, AfterMembershipVersion: change.PreviousMembershipVersion}
 	update, err := readThrough(p.replica.View, func(reader shard.Reader) (*korvelv1.AccountUpdate, error) {
 		return account.BuildUpdate(reader, change.User, cursors, maxPushBytes, time.Now().UnixMilli()), nil

@@ -73,6 +73,7 @@ type service struct {
 	claims   *claimLimiter
 	replica  shard.Replica
 	router   shard.Router
+	rowCache account.RowCache
 	// uploadSlots bounds the node's concurrent KeyPackage verifications, which would delay Raft.
 	uploadSlots chan struct{}
 
@@ -102,10 +103,10 @@ func (s *service) getLeader(ctx context.Context) *leader {
 }
 
 func (s *service) Apply(store shard.Store, command []byte) any {
-	return account.ApplyEncoded(store, command)
+	return account.ApplyEncoded(s.rowCache.WrapStore(store), command)
 }
 
-func (s *service) ResetCaches() {}
+func (s *service) ResetCaches() { s.rowCache = account.RowCache{} }
 
 func (s *service) ObserveApplied(results []any) {
 	leader := s.getLeader(s.replica.LeaderContext())
@@ -151,9 +152,9 @@ func (s *service) HandleRequest(request shard.Request) {
 	case servicepb.MethodRenewLease:
 		s.serveLease(request)
 	case servicepb.MethodPrepareJoin:
-		servicepb.PrepareJoins.ServeInGoroutine(request, s.prepareJoins)
+		s.servePrepareJoins(request)
 	case servicepb.MethodReportMemberships:
-		servicepb.ReportMemberships.ServeInGoroutine(request, s.applyReports)
+		s.serveReports(request)
 	case FindUsers.Method:
 		FindUsers.ServeInGoroutine(request, newSnapshotHandler(s, findUsers))
 	case GetAccount.Method:
@@ -169,12 +170,29 @@ func (s *service) HandleRequest(request shard.Request) {
 
 // proposeCommand replicates command. With a refusal, it returns both the result and its error.
 func (s *service) proposeCommand(ctx context.Context, command *accountpb.Command) (*account.Result, error) {
-	command.FormatVersion, command.UnixMs = account.FormatVersion, time.Now().UnixMilli()
-	encoded, err := command.MarshalVT()
+	encoded, err := encodeCommand(command)
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := s.replica.Propose(ctx, encoded)
+	return unwrapResult(s.replica.Propose(ctx, encoded))
+}
+
+// proposeCommandAsync is the callback form of proposeCommand. callback must not block.
+func (s *service) proposeCommandAsync(ctx context.Context, command *accountpb.Command, callback func(*account.Result, error)) {
+	encoded, err := encodeCommand(command)
+	if err != nil {
+		callback(nil, err)
+		return
+	}
+	s.replica.ProposeAsync(ctx, encoded, func(outcome any, err error) { callback(unwrapResult(outcome, err)) })
+}
+
+func encodeCommand(command *accountpb.Command) ([]byte, error) {
+	command.FormatVersion, command.UnixMs = account.FormatVersion, time.Now().UnixMilli()
+	return command.MarshalVT()
+}
+
+func unwrapResult(outcome any, err error) (*account.Result, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -282,7 +282,7 @@ func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, err
 			arrival.Proposal, arrival.IsCurrentCommit = c.proposal, c.handshake.IsCommit()
 		}
 		turn = c.coordinator.awaitTurn(c.ctx, arrival, c.memberCount)
-	} else if c.handshake.IsCommit() && c.member.State != korvelv1.Membership_REMOVED && !c.coordinator.schedule.Blocks(c.caller.User, time.Now()) {
+	} else if c.expectsRetry() && !c.coordinator.schedule.Blocks(c.caller.User, time.Now()) {
 		turn = c.awaitOrdinaryTurn()
 	}
 	var missed *korvelv1.FetchResponse
@@ -302,6 +302,11 @@ func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, err
 		conflict.RetryAfterMs = blockedRetryMilliseconds
 	}
 	return &korvelv1.CommitResponse{Conflict: conflict}, nil
+}
+
+// expectsRetry is false for a commit that a sibling's refresh or the user's removal has overtaken.
+func (c *handshakeCall) expectsRetry() bool {
+	return c.handshake.IsCommit() && c.member.State != korvelv1.Membership_REMOVED && c.member.Sequence <= c.afterSequence
 }
 
 func roundUpMilliseconds(duration time.Duration) uint32 {
