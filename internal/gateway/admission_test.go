@@ -123,9 +123,11 @@ func TestSessionLimits(t *testing.T) {
 func TestUnenrolledKeysCannotExhaustSessions(t *testing.T) {
 	runWithGateway(t, Limits{MaxSessions: 3}, func(t *testing.T, _ *backend, g *Gateway) {
 		client := connectClient(t, g)
-		client.openSession(unenrolledUser)
-		second := client.newSession(unenrolledUser)
-		second.expectCode(second.buildAuthentication(), korvelv1.Error_OVERLOADED)
+		oldest := client.openSession(unenrolledUser)
+		for range 3 {
+			client.openSession(unenrolledUser)
+		}
+		oldest.expectCode(&korvelv1.Request{Body: &korvelv1.Request_GetLink{GetLink: &korvelv1.GetLinkRequest{}}}, korvelv1.Error_OVERLOADED)
 		client.openSession("kofi")
 		client.openSession("ama")
 	})

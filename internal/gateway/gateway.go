@@ -18,7 +18,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"korvel.example/korvel/internal/pacing"
+
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -65,6 +67,9 @@ type Gateway struct {
 	groupTables   []*groupTable
 	shardWindows  map[shard.ID]shardWindows
 
+	// inactiveSessions holds the sessions of unenrolled keys, which anybody can create.
+	inactiveSessions *lru.Cache[*session, struct{}]
+
 	generation atomic.Pointer[connectionGeneration]
 	isDraining atomic.Bool
 	// hasContact is set when a lease is granted.
@@ -73,7 +78,6 @@ type Gateway struct {
 	serialNumber           atomic.Uint64
 	socketCount            atomic.Int64
 	inputBytes             atomic.Int64
-	inactiveSessionCount   atomic.Int64
 	sessionCount           atomic.Int64
 	outputBytes            atomic.Int64
 }
@@ -88,6 +92,7 @@ func Start(config Config) *Gateway {
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.admission.maxBytes, g.admission.seed = g.limits.MaxRequestBytes, maphash.MakeSeed()
 	g.metrics, g.chunks, g.flusher = newMetrics(), newChunkCache(), newFlusher()
+	g.inactiveSessions, _ = lru.NewWithEvict(int(g.limits.MaxSessions/inactiveSessionDivisor)+1, g.displaceSession) // The size is positive.
 	g.generation.Store(newConnectionGeneration())
 	for _, id := range g.layout.ListShards(shard.KindAccount) {
 		l := &lease{gateway: g, id: id, wake: make(wakeSignal, 1), sessions: map[string][]*session{}}

@@ -34,10 +34,9 @@ type session struct {
 	subscriptionCount atomic.Int32 // includes queued subscriptions
 	usage             usage
 
-	mutex             sync.Mutex
-	waiters           []func(*korvelv1.Error) // pipelined behind the authentication
-	topics            []groupID
-	isCountedInactive bool
+	mutex   sync.Mutex
+	waiters []func(*korvelv1.Error) // pipelined behind the authentication
+	topics  []groupID
 }
 
 func verifyAuthentication(challenge []byte, input *korvelv1.AuthenticateRequest) *korvelv1.Error {
@@ -72,7 +71,8 @@ func (s *session) open(finish func(*korvelv1.AuthenticateResponse, error)) {
 			s.observeRevocations(state.RevocationCount, true)
 			response := &korvelv1.AuthenticateResponse{State: state.State, RevocationCount: state.RevocationCount}
 			if s.isActive.Store(state.State == korvelv1.Device_ACTIVE); !s.isActive.Load() {
-				finish(response, s.reserveInactiveSession())
+				s.registerAsInactive()
+				finish(response, nil)
 				return
 			}
 			gateway.accountTables[s.lease.id.Index()].subscribe(s, func(err error) { finish(response, err) })
@@ -80,19 +80,19 @@ func (s *session) open(finish func(*korvelv1.AuthenticateResponse, error)) {
 	})
 }
 
-// reserveInactiveSession limits unenrolled keys, which anybody can create, to a fraction of the
-// node's sessions.
-func (s *session) reserveInactiveSession() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	g := s.connection.gateway
-	if g.inactiveSessionCount.Load() > g.limits.MaxSessions/inactiveSessionDivisor {
-		return g.shedRequest("sessions", "the node has too many sessions of unenrolled devices")
+// registerAsInactive may displace the oldest such session. Refusing the newest instead would let one
+// idle client block every enrolment, link and recovery.
+func (s *session) registerAsInactive() {
+	inactiveSessions := s.connection.gateway.inactiveSessions
+	if inactiveSessions.Add(s, struct{}{}); s.isEnded() {
+		inactiveSessions.Remove(s)
 	}
-	if s.isCountedInactive = !s.isEnded(); s.isCountedInactive {
-		g.inactiveSessionCount.Add(1)
+}
+
+func (g *Gateway) displaceSession(s *session, _ struct{}) {
+	if !s.isEnded() {
+		s.endAndNotify(g.shedRequest("sessions", "the node has too many sessions of unenrolled devices"))
 	}
-	return nil
 }
 
 // releaseWaiters marks the authentication as finished and resumes the pipelined requests.
@@ -210,10 +210,8 @@ func (s *session) end(cause *korvelv1.Error) bool {
 	topics := s.topics
 	s.topics = nil
 	gateway := s.connection.gateway
-	if s.isCountedInactive {
-		gateway.inactiveSessionCount.Add(-1)
-	}
 	s.mutex.Unlock()
+	gateway.inactiveSessions.Remove(s)
 	gateway.sessionCount.Add(-1)
 	gateway.sessions.removeSession(s)
 	s.lease.unregisterSession(s)
