@@ -1,7 +1,10 @@
 package device_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"strings"
 	"testing"
 
 	"korvel.example/korvel/device"
@@ -21,6 +24,12 @@ type compromisedDevice struct {
 	*device.Secrets
 	session *transport.Session
 	group   device.GroupID
+}
+
+func (h *harness) stealDevice(d *fixture.Device, group device.GroupID) *compromisedDevice {
+	secrets, err := d.ExportSecrets()
+	h.requireNoError(errors.Join(err, d.Close()))
+	return &compromisedDevice{h, secrets, h.OpenSession(secrets.User, secrets.DeviceKey), group}
 }
 
 func generateSecret() []byte { return ciphersuite.Default().RandomSecret() }
@@ -102,6 +111,55 @@ func (c *compromisedDevice) installLeafOfLastGeneration() {
 	c.submitOuterCommit(result.Message, result.GroupInfo)
 }
 
+// submitLowOrderKeyPackage uploads a correctly signed KeyPackage to which nobody can encrypt.
+func (c *compromisedDevice) submitLowOrderKeyPackage() error {
+	epoch := c.Keyring.Current()
+	batch, err := c.Keyring.CreateKeyPackages(virtualclient.Generation{EpochID: epoch.ID(), Number: 1000}, virtualclient.KeyPackageOptions{Count: 1})
+	c.requireNoError(err)
+	keyPackage, suite := batch.KeyPackages[0], ciphersuite.Default()
+	// The encoding ends with the signature and its two-byte length.
+	encoded := bytes.Replace(keyPackage.Marshal(), keyPackage.InitKey, make([]byte, len(keyPackage.InitKey)), 1)
+	unsigned := encoded[:len(encoded)-len(keyPackage.Signature)-2]
+	signature, err := suite.SignWithLabel(suite.DeriveSigningKey(c.Groups[c.group].Group.ExportSecrets().SignatureKey), "KeyPackageTBS", unsigned)
+	c.requireNoError(err)
+	request := &korvelv1.UploadKeyPackagesRequest{Upload: batch.Upload, KeyPackages: [][]byte{wire.AppendVector(unsigned, signature)}}
+	return getError(c.session.Call(c.ctx, &korvelv1.Request{Body: &korvelv1.Request_UploadKeyPackages{UploadKeyPackages: request}}))
+}
+
+func TestLowOrderKeyIsRefused(t *testing.T) {
+	h := newHarness(t)
+	laptop := h.enrolUser()
+	err := h.stealDevice(laptop, h.createGroup(laptop, h.enrolUser())).submitLowOrderKeyPackage()
+	if korvelv1.GetErrorCode(err) != korvelv1.Error_INVALID_ARGUMENT || !strings.Contains(err.Error(), "init_key") {
+		t.Fatalf("error is %v, expected a refusal of init_key", err)
+	}
+}
+
+// expireAccountLog makes the service delete the records that an offline sibling has not read.
+func (c *compromisedDevice) expireAccountLog() {
+	const maxLogRecords = 4096
+	c.advanceInnerEpoch()
+	c.requireNoError(fixture.RunParallel(c.ctx, maxLogRecords, func(ctx context.Context, _ int) error {
+		request := &korvelv1.InnerMessageRequest{Message: generateSecret()}
+		return getError(c.session.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_InnerMessage{InnerMessage: request}}))
+	}))
+}
+
+// exceedRevokedBytes makes more inner commits than the service returns of a revoked device.
+func (c *compromisedDevice) exceedRevokedBytes() {
+	const maxRevokedBytes = 1 << 20
+	for byteCount := 0; byteCount <= maxRevokedBytes; {
+		byteCount += c.advanceInnerEpoch()
+	}
+}
+
+func (c *compromisedDevice) advanceInnerEpoch() (commitBytes int) {
+	next := c.createInnerCommit()
+	c.submitInnerCommit(next.Commit, next.GroupInfo, next.Epoch.ID(), next.Epoch.SigningPublicKey())
+	c.Inner = next.Inner
+	return len(next.Commit.Marshal())
+}
+
 func TestRevocationAfterUndetectableMisuse(t *testing.T) {
 	for name, misuse := range map[string]func(*compromisedDevice){
 		"credential for another signing key": (*compromisedDevice).certifyOtherSigningKey,
@@ -116,10 +174,7 @@ func TestRevocationAfterUndetectableMisuse(t *testing.T) {
 			laptop, colleague := h.enrolUser(), h.enrolUser()
 			phone, tablet := h.linkDevice(laptop), h.linkDevice(laptop)
 			group := h.createGroup(colleague, laptop)
-			secrets, err := laptop.ExportSecrets()
-			h.requireNoError(err)
-			h.requireNoError(laptop.Close())
-			misuse(&compromisedDevice{h, secrets, h.OpenSession(secrets.User, secrets.DeviceKey), group})
+			misuse(h.stealDevice(laptop, group))
 
 			h.requireSuccess(phone.Revoke(h.ctx, laptop.ID()))
 			status, err := phone.WatchRevocation(h.ctx, laptop.ID(), nil)
@@ -136,27 +191,26 @@ func TestRevocationAfterUndetectableMisuse(t *testing.T) {
 	}
 }
 
-// The service omits the bodies of a revoked device's records after the first MiB.
 func TestRevocationAfterTheAccountLogWasFilled(t *testing.T) {
-	h := newHarness(t)
-	laptop, colleague := h.enrolUser(), h.enrolUser()
-	phone := h.linkDevice(laptop)
-	group := h.createGroup(colleague, laptop)
-	phone.Disconnect()
-	secrets, err := laptop.ExportSecrets()
-	h.requireNoError(errors.Join(err, laptop.Close()))
-	c := &compromisedDevice{h, secrets, h.OpenSession(secrets.User, secrets.DeviceKey), group}
-	for byteCount := 0; byteCount < 1<<20+1<<12; {
-		next := c.createInnerCommit()
-		c.submitInnerCommit(next.Commit, next.GroupInfo, next.Epoch.ID(), next.Epoch.SigningPublicKey())
-		c.Inner, byteCount = next.Inner, byteCount+len(next.Commit.Marshal())
-	}
-	key := laptop.ID()
-	h.requireSuccess(c.session.Call(h.ctx, &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: key[:]}}}))
+	for name, fillLog := range map[string]func(*compromisedDevice){
+		"omitted bodies":  (*compromisedDevice).exceedRevokedBytes,
+		"expired records": (*compromisedDevice).expireAccountLog,
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			laptop, colleague := h.enrolUser(), h.enrolUser()
+			phone := h.linkDevice(laptop)
+			group := h.createGroup(colleague, laptop)
+			phone.Disconnect()
+			c, key := h.stealDevice(laptop, group), laptop.ID()
+			fillLog(c)
+			h.requireSuccess(c.session.Call(h.ctx, &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: key[:]}}}))
 
-	phone.Connect()
-	h.requireSuccess(phone.WatchRevocation(h.ctx, key, nil))
-	h.requireDelivery(group, colleague, phone)
+			phone.Connect()
+			h.requireSuccess(phone.WatchRevocation(h.ctx, key, nil))
+			h.requireDelivery(group, colleague, phone)
+		})
+	}
 }
 
 func TestWrongExternalKeyIsReplaced(t *testing.T) {
@@ -165,12 +219,11 @@ func TestWrongExternalKeyIsReplaced(t *testing.T) {
 	phone := h.linkDevice(laptop)
 	group := h.createGroup(colleague, laptop)
 	phone.Disconnect()
-	secrets, err := laptop.ExportSecrets()
-	h.requireNoError(errors.Join(err, laptop.Close()))
-	(&compromisedDevice{h, secrets, h.OpenSession(secrets.User, secrets.DeviceKey), group}).installRandomLeafWithWrongExternalKey()
+	c := h.stealDevice(laptop, group)
+	c.installRandomLeafWithWrongExternalKey()
 	h.waitUntil("the colleague has committed", func() bool {
 		state, err := colleague.GetGroup(group)
-		return err == nil && state.Epoch == secrets.Groups[group].Group.Epoch()+2
+		return err == nil && state.Epoch == c.Groups[group].Group.Epoch()+2
 	})
 
 	phone.Connect()

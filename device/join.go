@@ -60,7 +60,7 @@ func (g *group) join(ctx context.Context) error {
 	g.device.config.Logger.Info("join is unusable", "user", g.device.User(), "group", g.id, "error", err)
 	err = g.update(func(t *transaction) error {
 		if latest := view.getLatestJoin(); t.status != statusLost && latest > 0 && latest >= t.sequence {
-			t.sequence = latest
+			// The cursor stays, so the next gap also covers the memberships before this join (P7).
 			t.dropState(statusLost, 0)
 		}
 		return nil

@@ -2,6 +2,8 @@ package device_test
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"testing"
 
 	"korvel.example/korvel/device"
@@ -24,9 +26,9 @@ func (h *harness) joinAgain(group device.GroupID, committer, member *fixture.Dev
 }
 
 // missJoins returns a device that was offline for joinCount joins, and the message after each.
-func (h *harness) missJoins(joinCount int) (returned *fixture.Device, sequences []uint64) {
+func (h *harness) missJoins(joinCount int, options ...option) (returned *fixture.Device, sequences []uint64) {
 	sender, sibling := h.enrolUser(), h.enrolUser()
-	returned = h.linkDevice(sibling)
+	returned = h.linkDevice(sibling, options...)
 	returned.Disconnect()
 	group := h.createGroup(sender, sibling)
 	for index := range joinCount {
@@ -55,11 +57,69 @@ func TestMessagesBetweenMissedJoinsAreDelivered(t *testing.T) {
 func TestMessagesBeforeTheRetainedJoinsAreAGap(t *testing.T) {
 	h := newHarness(t)
 	returned, sequences := h.missJoins(10)
-	if gap := h.receiveEvent(returned, device.EventGap); gap.Sequence > sequences[0] || gap.LastSequence < sequences[2] {
-		t.Fatalf("gap is %+v, expected it to cover the sequences %v", gap, sequences[:3])
-	}
+	h.requireGap(returned, sequences[:3])
 	if event := h.receiveEvent(returned, device.EventMessage); event.Sequence != sequences[3] {
 		t.Fatalf("message has sequence %d, expected %d", event.Sequence, sequences[3])
+	}
+}
+
+func TestMessagesBetweenUnusableJoinsAreAGap(t *testing.T) {
+	h := newHarness(t)
+	proxy := h.startProxy()
+	proxy.setResponseEditor(func(response *korvelv1.Response) {
+		if join := response.GetJoin(); join.GetKind() == korvelv1.GetJoinResponse_WELCOME {
+			join.Message = nil
+		}
+	})
+	returned, sequences := h.missJoins(2, proxy.configureDevice)
+	h.requireGap(returned, sequences)
+}
+
+// requireGap requires that the next gap of d covers sequences, which are sorted.
+func (h *harness) requireGap(d *fixture.Device, sequences []uint64) {
+	h.Helper()
+	if gap := h.receiveEvent(d, device.EventGap); gap.Sequence > sequences[0] || gap.LastSequence < sequences[len(sequences)-1] {
+		h.Fatalf("gap is %+v, expected it to cover the sequences %v", gap, sequences)
+	}
+}
+
+func TestLinkingResyncsOnlyTheGroupWhoseTreeIsUnusable(t *testing.T) {
+	h := newHarness(t)
+	laptop, member, proxy := h.enrolUser(), h.enrolUser(), h.startProxy()
+	groups := []device.GroupID{h.createGroup(member, laptop), h.createGroup(member, laptop)}
+	var corruption sync.Once
+	proxy.setResponseEditor(func(response *korvelv1.Response) {
+		if tree := response.GetTree(); tree != nil {
+			corruption.Do(func() { tree.Tree = nil })
+		}
+	})
+	phone, resyncedCount := h.linkDevice(laptop, proxy.configureDevice), uint64(0)
+	for _, group := range groups {
+		h.requireNoError(phone.SyncGroup(h.ctx, group))
+		h.requireDelivery(group, member, laptop, phone)
+		state, err := phone.GetGroup(group)
+		h.requireNoError(err)
+		resyncedCount += min(state.Epoch-1, 1)
+	}
+	if resyncedCount != 1 {
+		t.Fatalf("%d groups were resynced, expected 1", resyncedCount)
+	}
+}
+
+// The resync removes the only leaf of the tree's right half, which truncates the tree, and then
+// extends it again.
+func TestResyncThatTruncatesTheTreeRestoresNoLeaf(t *testing.T) {
+	h := newHarness(t)
+	creator, second, removed, last := h.enrolUser(), h.enrolUser(), h.enrolUser(), h.enrolUser()
+	group := h.createGroup(creator, second, removed, last)
+	h.requireSuccess(creator.RemoveMembers(h.ctx, group, removed.User()))
+	h.requireNoError(last.ResyncGroup(h.ctx, group))
+	h.requireDelivery(group, last, creator, second)
+	expected := []string{creator.User(), second.User(), last.User()}
+	for _, member := range []*fixture.Device{creator, h.reopenDevice(second, second.Config.Store), last} {
+		if users, err := member.ListMembers(group); err != nil || !slices.Equal(users, expected) {
+			t.Errorf("members are %v, %v, expected %v", users, err, expected)
+		}
 	}
 }
 

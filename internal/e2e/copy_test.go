@@ -71,16 +71,22 @@ func (s *scenario) revokeConcurrently(reporters ...*fixture.Device) {
 	}))
 }
 
-// verifyConvergence checks that, once siblings agree, each follows the others' commits with no resync.
-func (s *scenario) verifyConvergence(siblings ...*fixture.Device) {
+// waitForResyncs waits until siblings agree and none has a resync in flight.
+func (s *scenario) waitForResyncs(siblings ...*fixture.Device) {
 	s.t.Helper()
-	s.requireSuccess(siblings[0].WatchRevocation(s.ctx, s.laptop.ID(), nil))
 	s.waitForAgreement(siblings...)
 	// A commit waits for the device's resyncs that are in flight.
 	for _, sibling := range siblings {
 		s.updateLeaves(sibling, 1)
 	}
 	s.waitForAgreement(siblings...)
+}
+
+// verifyConvergence checks that, once siblings agree, each follows the others' commits with no resync.
+func (s *scenario) verifyConvergence(siblings ...*fixture.Device) {
+	s.t.Helper()
+	s.requireSuccess(siblings[0].WatchRevocation(s.ctx, s.laptop.ID(), nil))
+	s.waitForResyncs(siblings...)
 	epochsBefore := s.sumEpochs()
 	for _, sibling := range siblings {
 		s.updateLeaves(sibling, 1)

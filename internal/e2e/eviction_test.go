@@ -15,18 +15,23 @@ import (
 func (s *scenario) waitForMembership(isMember bool) {
 	s.t.Helper()
 	for _, group := range s.groups {
-		s.waitUntil("the membership changes", func() bool {
-			members, err := s.colleague.ListMembers(group)
-			s.requireNoError(err)
-			return slices.Contains(members, s.user) == isMember
-		})
+		s.waitUntil("the membership changes", func() bool { return s.hasUser(group) == isMember })
 	}
 }
 
+// hasUser reports whether the user has a leaf in the colleague's state of group.
+func (s *scenario) hasUser(group device.GroupID) bool {
+	members, err := s.colleague.ListMembers(group)
+	s.requireNoError(err)
+	return slices.Contains(members, s.user)
+}
+
+func withEvictionDelay(delay time.Duration) *localcluster.Options {
+	return &localcluster.Options{Configure: func(config *node.Config) { config.Service.EvictionDelay = node.Duration{Duration: delay} }}
+}
+
 func TestStaleLeafIsEvictedAndUserRejoins(t *testing.T) {
-	s := newScenario(t, &localcluster.Options{Configure: func(config *node.Config) {
-		config.Service.EvictionDelay = node.Duration{Duration: time.Second}
-	}})
+	s := newScenario(t, withEvictionDelay(time.Second))
 	phone := s.linkDevice("phone")
 	s.createGroups(4)
 	s.requireNoError(phone.Sync(s.ctx))
@@ -47,8 +52,7 @@ func TestStaleLeafIsEvictedAndUserRejoins(t *testing.T) {
 
 	phone.Connect()
 	s.waitForMembership(true)
-	s.verifyDelivery(s.colleague, phone)
-	s.verifyDelivery(phone, s.colleague)
+	s.verifyRevocation(phone)
 	_, err := phone.Send(s.ctx, removedFrom, []byte("text"))
 	s.requireErrorIs(err, device.ErrNotMember)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"korvel.example/korvel/device"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 )
@@ -34,6 +35,7 @@ func TestAccountLeaderFailsDuringRevocation(t *testing.T) {
 			tablet.Disconnect()
 			placement, err := s.Cluster.FindAccountShard(s.ctx, s.user)
 			s.requireNoError(err)
+			change := device.Change{Add: []*device.KeyPackage{s.claimKeyPackage(s.colleague, s.user)}}
 			s.requireNoError(placement.Leader.SaveDisk())
 			s.stealLaptop()
 			s.revokeUntilProgress(phone, 1)
@@ -50,6 +52,10 @@ func TestAccountLeaderFailsDuringRevocation(t *testing.T) {
 				s.requireNoError(placement.Leader.Restart())
 			}
 			s.verifyRevocation(phone, tablet)
+			group, err := s.colleague.CreateGroup(s.ctx)
+			s.requireNoError(err)
+			_, err = s.colleague.Commit(s.ctx, group, change)
+			s.requireErrorIs(err, device.ErrKeyPackageRejected)
 		})
 	}
 }

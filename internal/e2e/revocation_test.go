@@ -121,11 +121,13 @@ func TestBusyGroupCannotStarveRefresh(t *testing.T) {
 	s.verifyRevocation(phone)
 }
 
+var stolenDeviceActions = []string{
+	"send", "commit", "hijack_leaf", "upload_key_packages", "create_groups",
+	"race_inner_commits", "rejoin", "malformed_commit", "revoke_owner",
+}
+
 func TestStolenDeviceActions(t *testing.T) {
-	for _, action := range []string{
-		"send", "commit", "hijack_leaf", "upload_key_packages", "create_groups",
-		"race_inner_commits", "rejoin", "malformed_commit", "revoke_owner",
-	} {
+	for _, action := range stolenDeviceActions {
 		t.Run(action, func(t *testing.T) {
 			s := newScenario(t, nil)
 			phone, tablet := s.linkDevice("phone"), s.linkDevice("tablet")

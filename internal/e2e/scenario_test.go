@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log"
+	"log/slog"
 	"os"
 	"slices"
 	"testing"
@@ -110,6 +111,7 @@ func (s *scenario) waitUntil(description string, isMet func() bool) {
 func (s *scenario) startDevice(start fixture.StartFunc, user, name string, options []option) *fixture.Device {
 	s.t.Helper()
 	config := s.BuildConfig(user, name)
+	config.Logger = slog.New(slog.NewTextHandler(s.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("device", name)
 	for _, apply := range options {
 		apply(&config)
 	}

@@ -1,0 +1,229 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/fixture"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomDeviceLifecycles")
+	seedCount = flag.Uint64("seed-count", 4, "number of seeds of TestRandomDeviceLifecycles")
+)
+
+// lifecycle applies random operations to one user's devices and groups.
+type lifecycle struct {
+	*scenario
+	random   *rand.Rand
+	siblings []*trackedSibling
+	// messages holds the colleague's messages that were sent while the user was a member.
+	messages      []device.Event
+	statusReaders []func() *korvelv1.RevocationStatus
+}
+
+type trackedSibling struct {
+	*fixture.Device
+	generationCheck option
+	// firstMessageIndex is the first of lifecycle.messages that was sent after the device was enrolled.
+	firstMessageIndex int
+}
+
+var lifecycleOperations = map[string]func(*lifecycle){
+	"link":             (*lifecycle).linkSibling,
+	"clone":            (*lifecycle).cloneSibling,
+	"crash":            (*lifecycle).crashSibling,
+	"steal":            (*lifecycle).stealSibling,
+	"evict":            (*lifecycle).evictUser,
+	"change_member":    (*lifecycle).changeMembership,
+	"disconnect":       func(l *lifecycle) { l.selectSibling().Disconnect() },
+	"leave":            func(l *lifecycle) { l.checkOutcome(nil, l.selectSibling().LeaveGroup(l.ctx, l.selectGroup())) },
+	"resync":           func(l *lifecycle) { l.checkOutcome(nil, l.selectSibling().ResyncGroup(l.ctx, l.selectGroup())) },
+	"sibling_commit":   func(l *lifecycle) { l.checkOutcome(l.selectSibling().UpdateLeaf(l.ctx, l.selectGroup())) },
+	"sibling_send":     func(l *lifecycle) { l.checkOutcome(l.selectSibling().Send(l.ctx, l.selectGroup(), nil)) },
+	"colleague_commit": func(l *lifecycle) { l.updateLeaves(l.colleague, 1+l.random.IntN(6)) },
+}
+
+// Whatever happens, each revocation ends (P3), the siblings agree (P4), and each of them gets every
+// message once or in a gap (P7). The seed fixes the operations, but not the background work's timing.
+func TestRandomDeviceLifecycles(t *testing.T) {
+	const operationCount = 40
+	names := slices.Sorted(maps.Keys(lifecycleOperations))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			l := &lifecycle{scenario: newScenario(t, withEvictionDelay(time.Second)), random: rand.New(rand.NewPCG(seed, 0))}
+			l.createGroups(3)
+			l.siblings = []*trackedSibling{{Device: l.laptop, generationCheck: l.withGenerationCheck()}}
+			for range operationCount {
+				name := names[l.random.IntN(len(names))]
+				t.Log(name)
+				lifecycleOperations[name](l)
+				l.sendMessages()
+			}
+			l.verifyPromises()
+		})
+	}
+}
+
+// checkOutcome accepts the refusals that a concurrent eviction, rejoin or revocation can cause.
+func (l *lifecycle) checkOutcome(_ any, err error) {
+	l.t.Helper()
+	refusals := []error{device.ErrNotMember, device.ErrAlreadyMember, device.ErrNoKeyPackage, device.ErrKeyPackageRejected}
+	if !slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) }) {
+		l.requireNoError(err)
+	}
+}
+
+func (l *lifecycle) selectGroup() device.GroupID { return l.groups[l.random.IntN(len(l.groups))] }
+
+// selectSibling connects and returns a random sibling. A user who has none recovers the account.
+func (l *lifecycle) selectSibling() *trackedSibling {
+	if len(l.siblings) == 0 {
+		l.addSibling(device.Recover)
+	}
+	selected := l.siblings[l.random.IntN(len(l.siblings))]
+	selected.Connect()
+	return selected
+}
+
+func (l *lifecycle) addSibling(start fixture.StartFunc) {
+	check := l.withGenerationCheck()
+	l.siblings = append(l.siblings, &trackedSibling{l.startDevice(start, l.user, "sibling", []option{check}), check, len(l.messages)})
+}
+
+func (l *lifecycle) linkSibling() { l.addSibling(l.selectSibling().LinkSibling) }
+
+func (l *lifecycle) cloneSibling() {
+	clone := *l.selectSibling()
+	clone.Device = l.openDevice("clone", l.copyStore(clone.Device), clone.generationCheck)
+	if l.siblings = append(l.siblings, &clone); l.random.IntN(2) == 0 {
+		clone.Disconnect()
+	}
+}
+
+func (l *lifecycle) crashSibling() {
+	crashed := l.selectSibling()
+	state := l.copyStore(crashed.Device)
+	l.requireNoError(crashed.Close())
+	crashed.Device = l.openDevice("restarted", state, crashed.generationCheck)
+}
+
+// revokeSibling closes target and its copies, and revokes them as the administrator.
+func (l *lifecycle) revokeSibling(target *fixture.Device) {
+	l.siblings = slices.DeleteFunc(l.siblings, func(sibling *trackedSibling) bool {
+		if sibling.ID() == target.ID() {
+			l.requireNoError(sibling.Close())
+		}
+		return sibling.ID() == target.ID()
+	})
+	l.statusReaders = append(l.statusReaders, l.revokeAsAdministrator(target))
+}
+
+func (l *lifecycle) stealSibling() {
+	l.laptop = l.selectSibling().Device
+	l.requireNoError(l.laptop.Sync(l.ctx))
+	l.stealLaptop()
+	action := stolenDeviceActions[l.random.IntN(len(stolenDeviceActions))]
+	// The thief may fail: its state can be outdated.
+	result, err := l.thief.Perform(l.ctx, action)
+	l.t.Logf("%s: %+v, %v", action, result, err)
+	if reporter := l.selectSibling(); reporter.ID() != l.laptop.ID() {
+		l.requireSuccess(reporter.Revoke(l.ctx, l.laptop.ID()))
+	}
+	l.revokeSibling(l.laptop)
+}
+
+func (l *lifecycle) evictUser() {
+	l.linkSibling()
+	target := l.selectSibling()
+	for _, sibling := range l.siblings {
+		sibling.Disconnect()
+	}
+	l.revokeSibling(target.Device)
+	l.waitForMembership(false)
+}
+
+func (l *lifecycle) waitForRevocations() {
+	var status *korvelv1.RevocationStatus
+	defer func() { l.t.Log(status) }()
+	for _, getStatus := range l.statusReaders {
+		l.waitUntil("the revocation is done", func() bool { status = getStatus(); return status.Done })
+	}
+}
+
+func (l *lifecycle) changeMembership() {
+	group := l.selectGroup()
+	switch l.random.IntN(3) {
+	case 0:
+		l.checkOutcome(l.colleague.RemoveMembers(l.ctx, group, l.user))
+	case 1:
+		l.checkOutcome(l.colleague.ReplaceMembers(l.ctx, group, l.user))
+	default:
+		for _, group := range l.groups {
+			l.checkOutcome(l.colleague.AddMembers(l.ctx, group, l.user))
+		}
+	}
+}
+
+func (l *lifecycle) sendMessages() {
+	for _, group := range l.groups {
+		position, err := l.colleague.Send(l.ctx, group, nil)
+		l.requireNoError(errors.Join(err, l.colleague.SyncGroup(l.ctx, group)))
+		isMember := l.hasUser(group)
+		if state, err := l.colleague.GetGroup(group); err == nil && isMember && state.Epoch == position.Epoch {
+			l.messages = append(l.messages, device.Event{Group: group, Sequence: position.Sequence})
+		}
+	}
+}
+
+func (l *lifecycle) verifyPromises() {
+	l.selectSibling()
+	var devices []*fixture.Device
+	for _, sibling := range l.siblings {
+		sibling.Connect()
+		devices = append(devices, sibling.Device)
+	}
+	l.waitForRevocations()
+	// The colleague commits the pending leaves before it sends.
+	l.verifyDelivery(l.colleague)
+	for _, group := range l.groups {
+		l.waitUntil("the user is a member", func() bool {
+			l.checkOutcome(l.colleague.AddMembers(l.ctx, group, l.user))
+			return l.hasUser(group)
+		})
+	}
+	l.waitForResyncs(devices...)
+	l.sendMessages()
+	l.waitForAgreement(devices...)
+	for _, sibling := range l.siblings {
+		l.verifyInbox(sibling)
+	}
+}
+
+func (l *lifecycle) verifyInbox(sibling *trackedSibling) {
+	cancelled, cancel := context.WithCancel(l.ctx)
+	cancel()
+	var events []device.Event
+	for event, err := sibling.Receive(cancelled); err == nil; event, err = sibling.Receive(cancelled) {
+		events = append(events, event)
+	}
+	for _, message := range l.messages[sibling.firstMessageIndex:] {
+		matches := slices.DeleteFunc(slices.Clone(events), func(event device.Event) bool {
+			isDelivery := event.Kind == device.EventMessage && event.Sequence == message.Sequence
+			isGap := event.Kind == device.EventGap && event.Sequence <= message.Sequence && message.Sequence <= event.LastSequence
+			return event.Group != message.Group || !isDelivery && !isGap
+		})
+		if len(matches) != 1 {
+			l.t.Fatalf("%s has %d events for sequence %d, expected one message or gap", sibling.Config.Name, len(matches), message.Sequence)
+		}
+	}
+}
