@@ -95,6 +95,7 @@ func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChan
 	switch {
 	case isMember && !wasMember:
 		group.MemberCount++
+		group.LastAdditionSequence = group.head
 		group.addSender([]byte(change.User))
 		kept := member.Spans[max(0, len(member.Spans)+1-maxSpans):]
 		member.Spans = append(kept, &grouppb.Span{FirstSequence: group.head, FirstEpoch: group.Epoch})

@@ -6,13 +6,17 @@ import (
 	"korvel.example/korvel/internal/servicepb"
 )
 
-// FindPosition returns the position of a group, or zero if it is not cached. The caller must
-// exclude Apply.
-func (m *Machine) FindPosition(id ID) Position {
+// FindPosition returns the position of a group for a fetch of user, or zero if it is not cached.
+// The caller must exclude Apply.
+func (m *Machine) FindPosition(id ID, user string) Position {
 	m.readMutex.Lock()
 	defer m.readMutex.Unlock()
-	group, _ := m.groups.Get(id)
-	return group.getPosition()
+	group, found := m.groups.Get(id)
+	position := group.getPosition()
+	if found && group.hasSender([]byte(user)) {
+		position.memberSequence = group.LastAdditionSequence
+	}
+	return position
 }
 
 // HeadQuery finds the head of each group that a gateway subscribes to, and how far its users may

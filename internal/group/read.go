@@ -19,28 +19,37 @@ const (
 	replayBytesPerMember = 256
 )
 
+// AnswerFetch returns the response to a member who has every record, and otherwise nil.
+func (p Position) AnswerFetch(request *korvelv1.FetchRequest) *korvelv1.FetchResponse {
+	if p.memberSequence == 0 || request.AfterSequence != p.Head {
+		return nil
+	}
+	return &korvelv1.FetchResponse{HeadSequence: p.Head, Epoch: p.Epoch, FirstSequence: p.Head + 1}
+}
+
 // FetchRecords returns the consecutive records that user may read after the request's cursor.
-// position saves two reads. It is zero, or from between the start of the request and the view.
+// position saves up to three reads. It is zero, or from between the start of the request and the view.
 func (v *View) FetchRecords(id ID, user string, request *korvelv1.FetchRequest, position Position) (*korvelv1.FetchResponse, error) {
-	member := v.GetMember(id, user)
-	if member == nil {
-		return nil, NewNotMemberError(id, user)
+	spans := []*grouppb.Span{{FirstSequence: position.memberSequence}}
+	if position.memberSequence == 0 || request.AfterSequence < position.memberSequence-1 {
+		member := v.GetMember(id, user)
+		if member == nil {
+			return nil, NewNotMemberError(id, user)
+		}
+		if spans = member.Spans; position.Head < member.Sequence {
+			position = v.GetPosition(id)
+		}
 	}
-	if position.Head < member.Sequence {
-		position = v.GetPosition(id)
-	}
-	response := &korvelv1.FetchResponse{
-		HeadSequence: position.Head, Epoch: position.Epoch, FirstSequence: max(position.firstSequence, member.Spans[0].FirstSequence),
-	}
-	if latest := member.Spans[len(member.Spans)-1]; latest.LastSequence != 0 {
+	cursor := max(request.AfterSequence, position.firstSequence-1)
+	response := &korvelv1.FetchResponse{HeadSequence: position.Head, Epoch: position.Epoch, FirstSequence: max(cursor+1, spans[0].FirstSequence)}
+	if latest := spans[len(spans)-1]; latest.LastSequence != 0 {
 		response.HeadSequence, response.Epoch = latest.LastSequence, min(latest.LastEpoch+1, position.Epoch)
 	}
 	limit := fetchLimit{maxBytes: int(min(cmp.Or(request.MaxBytes, defaultFetchBytes), maxFetchBytes)), minCount: 1}
 	if request.UseReplayLimit {
 		limit = fetchLimit{maxBytes: baseReplayBytes + replayBytesPerMember*position.memberCount}
 	}
-	cursor := max(request.AfterSequence, position.firstSequence-1)
-	for _, span := range member.Spans {
+	for _, span := range spans {
 		if last := cmp.Or(span.LastSequence, position.Head); cursor < last {
 			v.appendRecords(response, id, max(cursor+1, span.FirstSequence), last, limit)
 			break

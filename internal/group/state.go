@@ -39,13 +39,15 @@ type Position struct {
 	Epoch, Head   uint64
 	firstSequence uint64
 	memberCount   int
+	// memberSequence, unless it is zero, is a record from which one user is known to be a member.
+	memberSequence uint64
 }
 
 func (g *groupState) getPosition() Position {
 	if g == nil {
 		return Position{}
 	}
-	return Position{g.Epoch, g.head, g.FirstSequence, int(g.MemberCount)}
+	return Position{g.Epoch, g.head, g.FirstSequence, int(g.MemberCount), 0}
 }
 
 func (g *groupState) estimateBytes() int {

@@ -40,8 +40,10 @@ type Group struct {
 	IsExpiryQueued      bool   `protobuf:"varint,7,opt,name=is_expiry_queued,json=isExpiryQueued,proto3" json:"is_expiry_queued,omitempty"`
 	LastRemovalSequence uint64 `protobuf:"varint,8,opt,name=last_removal_sequence,json=lastRemovalSequence,proto3" json:"last_removal_sequence,omitempty"`
 	MemberCount         uint32 `protobuf:"varint,9,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The record at which the latest membership started. Every present member may read from there.
+	LastAdditionSequence uint64 `protobuf:"varint,10,opt,name=last_addition_sequence,json=lastAdditionSequence,proto3" json:"last_addition_sequence,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -133,6 +135,13 @@ func (x *Group) GetLastRemovalSequence() uint64 {
 func (x *Group) GetMemberCount() uint32 {
 	if x != nil {
 		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *Group) GetLastAdditionSequence() uint64 {
+	if x != nil {
+		return x.LastAdditionSequence
 	}
 	return 0
 }
@@ -1238,7 +1247,7 @@ var File_internal_group_grouppb_group_proto protoreflect.FileDescriptor
 
 const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xd4\x02\n" +
+	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\x8a\x03\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x13first_message_epoch\x18\x02 \x01(\x04R\x11firstMessageEpoch\x12%\n" +
@@ -1249,7 +1258,9 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\fhas_removals\x18\x06 \x01(\bR\vhasRemovals\x12(\n" +
 	"\x10is_expiry_queued\x18\a \x01(\bR\x0eisExpiryQueued\x122\n" +
 	"\x15last_removal_sequence\x18\b \x01(\x04R\x13lastRemovalSequence\x12!\n" +
-	"\fmember_count\x18\t \x01(\rR\vmemberCount\"\xd6\x01\n" +
+	"\fmember_count\x18\t \x01(\rR\vmemberCount\x124\n" +
+	"\x16last_addition_sequence\x18\n" +
+	" \x01(\x04R\x14lastAdditionSequence\"\xd6\x01\n" +
 	"\x05Epoch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fattempt_hash\x18\x02 \x01(\fR\vattemptHash\x12!\n" +

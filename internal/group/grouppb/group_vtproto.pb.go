@@ -35,6 +35,7 @@ func (m *Group) CloneVT() *Group {
 	r.IsExpiryQueued = m.IsExpiryQueued
 	r.LastRemovalSequence = m.LastRemovalSequence
 	r.MemberCount = m.MemberCount
+	r.LastAdditionSequence = m.LastAdditionSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -519,6 +520,11 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastAdditionSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastAdditionSequence))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.MemberCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberCount))
@@ -1628,6 +1634,9 @@ func (m *Group) SizeVT() (n int) {
 	if m.MemberCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberCount))
 	}
+	if m.LastAdditionSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastAdditionSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2275,6 +2284,25 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MemberCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastAdditionSequence", wireType)
+			}
+			m.LastAdditionSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastAdditionSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

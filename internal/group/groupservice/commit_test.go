@@ -191,6 +191,15 @@ func TestReadsAreLimitedToMemberships(t *testing.T) {
 		if records := f.fetchRecords(guest, 3).Records; len(records) != 1 || records[0].Sequence != 5 {
 			f.Fatalf("a member that was added again fetched %v", records)
 		}
+		for cursor := range uint64(7) {
+			request, cached := &korvelv1.FetchRequest{AfterSequence: cursor}, f.fetchRecords(guest, cursor)
+			_ = f.cluster.Service(groupShard).(*service).readSnapshot(func(view *group.View) error {
+				if stored, err := view.FetchRecords(f.id, guest.User, request, group.Position{}); !proto.Equal(cached, stored) {
+					f.Errorf("after_sequence %d: the cache gives %v, the store gives %v and error %v", cursor, cached, stored, err)
+				}
+				return nil
+			})
+		}
 	})
 }
 

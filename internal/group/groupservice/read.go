@@ -53,8 +53,11 @@ func (c *call) runRead(read func() error) error {
 
 func (c *call) fetchRecords(request *korvelv1.FetchRequest) (response *korvelv1.FetchResponse, err error) {
 	var position group.Position
-	if err := c.useCache(func() { position = c.FindPosition(c.id) }); err != nil {
+	if err := c.useCache(func() { position = c.FindPosition(c.id, c.caller.User) }); err != nil {
 		return nil, err
+	}
+	if response = position.AnswerFetch(request); response != nil {
+		return response, nil
 	}
 	err = c.readSnapshot(func(view *group.View) (err error) {
 		response, err = view.FetchRecords(c.id, c.caller.User, request, position)

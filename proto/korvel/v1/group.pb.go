@@ -910,7 +910,7 @@ type FetchResponse struct {
 	Records      []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	HeadSequence uint64    `protobuf:"varint,2,opt,name=head_sequence,json=headSequence,proto3" json:"head_sequence,omitempty"`
 	Epoch        uint64    `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The oldest sequence that the caller can read.
+	// The records between after_sequence and this one have expired or precede the caller's membership.
 	FirstSequence uint64 `protobuf:"varint,4,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
