@@ -167,7 +167,7 @@ type group struct {
 
 	mutex sync.Mutex
 	view  groupView
-	// queue holds received records after view.sequence, sorted. Its array is never modified.
+	// queue holds received records after view.sequence, sorted. Its elements are never overwritten.
 	queue []*korvelv1.Record
 	// timerTime is the due time of the latest upkeep timer.
 	timerTime int64
@@ -199,12 +199,16 @@ func (g *group) enqueue(head uint64, records []*korvelv1.Record, limit int) {
 	if len(records) == 0 || len(g.queue) >= limit {
 		return
 	}
-	if len(g.queue)+len(records) > 1 {
-		records = slices.Concat(g.queue, records)
-		slices.SortFunc(records, func(a, b *korvelv1.Record) int { return cmp.Compare(a.Sequence, b.Sequence) })
-		records = slices.CompactFunc(records, func(a, b *korvelv1.Record) bool { return a.Sequence == b.Sequence })
+	isAscending := true
+	for _, record := range records {
+		isAscending = isAscending && (len(g.queue) == 0 || g.queue[len(g.queue)-1].Sequence < record.Sequence)
+		g.queue = append(g.queue, record)
 	}
-	g.queue = records
+	if !isAscending {
+		queue := slices.Clone(g.queue)
+		slices.SortFunc(queue, func(a, b *korvelv1.Record) int { return cmp.Compare(a.Sequence, b.Sequence) })
+		g.queue = slices.CompactFunc(queue, func(a, b *korvelv1.Record) bool { return a.Sequence == b.Sequence })
+	}
 	g.trimQueue()
 }
 

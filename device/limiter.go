@@ -7,15 +7,22 @@ import (
 	"time"
 )
 
-// slotIdleTimeout is how long a slot's goroutine waits for another job. Reusing it keeps its stack,
-// whose growth would otherwise be a sixth of the cost of a delivery.
-const slotIdleTimeout = 200 * time.Millisecond
+const (
+	// slotIdleTimeout is how long a slot's goroutine waits for another job. Reusing it keeps its stack,
+	// whose growth would otherwise be a sixth of the cost of a delivery.
+	slotIdleTimeout = 200 * time.Millisecond
+	// The shared queues take turns, so that a backlog in one neither delays another by its whole length
+	// nor starves. Handshakes get one turn in handshakeTurnInterval. See journal/load-generator.md.
+	handshakeTurnInterval = 32
+	// A turn takes one more job for every backlogPerExtraJob in the queue, up to maxJobsPerTurn.
+	backlogPerExtraJob, maxJobsPerTurn = 256, 8
+)
 
 // priority selects the queue of CPU work.
 type priority int
 
 const (
-	// priorityNormal is for the application's calls. It shares the slots with the next two by sharedTurns.
+	// priorityNormal is for the application's calls. It shares the slots with the next two.
 	priorityNormal priority = iota
 	// priorityMessages is for pushed records that include a message, and priorityHandshakes for others.
 	priorityMessages
@@ -26,12 +33,6 @@ const (
 	priorityRetry
 	priorityCount
 )
-
-// sharedTurns is a weighted round robin: a backlog in one queue neither delays another by its whole
-// length nor starves. See journal/load-generator.md.
-var sharedTurns = [...]priority{
-	priorityNormal, priorityMessages, priorityNormal, priorityMessages, priorityNormal, priorityMessages, priorityHandshakes,
-}
 
 type priorityKey struct{}
 
@@ -48,7 +49,7 @@ type cpuLimiter struct {
 	mutex     sync.Mutex
 	freeSlots int
 	jobs      [priorityCount][]func()
-	turnIndex int
+	turnCount uint
 }
 
 func newCPULimiter(slotCount int) *cpuLimiter {
@@ -89,12 +90,14 @@ func (l *cpuLimiter) submit(level priority, job func()) {
 
 func (l *cpuLimiter) runJobs(job func()) {
 	for timeout := time.NewTimer(slotIdleTimeout); ; {
-		for job(); ; job() {
-			if job = l.takeJob(); job == nil {
-				break
-			}
+		job()
+		for jobs := l.takeJobs(); len(jobs) > 0; jobs = l.takeJobs() {
 			// Callers and the network run now, instead of after this goroutine's time slice.
 			runtime.Gosched()
+			for _, job := range jobs {
+				job()
+			}
+			clear(jobs)
 		}
 		timeout.Reset(slotIdleTimeout)
 		select {
@@ -105,32 +108,25 @@ func (l *cpuLimiter) runJobs(job func()) {
 	}
 }
 
-// takeJob returns the next queued job, or frees the caller's slot and returns nil.
-func (l *cpuLimiter) takeJob() func() {
+// takeJobs returns the jobs of the next turn, or frees the caller's slot and returns none.
+func (l *cpuLimiter) takeJobs() []func() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	level, isFound := l.selectQueue()
-	if !isFound {
-		l.freeSlots++
-		return nil
+	l.turnCount++
+	preferred := [...]priority{priorityNormal, priorityMessages}[l.turnCount%2]
+	if l.turnCount%handshakeTurnInterval == 0 {
+		preferred = priorityHandshakes
 	}
-	queue := l.jobs[level]
-	job := queue[0]
-	queue[0], l.jobs[level] = nil, queue[1:]
-	return job
-}
-
-func (l *cpuLimiter) selectQueue() (level priority, isFound bool) {
-	for level = priorityRetry; level >= priorityRefresh; level-- {
-		if len(l.jobs[level]) > 0 {
-			return level, true
+	for _, level := range [...]priority{priorityRetry, priorityRefresh, preferred, priorityNormal, priorityMessages, priorityHandshakes} {
+		if queue := l.jobs[level]; len(queue) > 0 {
+			count := 1
+			if level < priorityRefresh {
+				count = min(1+len(queue)/backlogPerExtraJob, maxJobsPerTurn)
+			}
+			l.jobs[level] = queue[count:]
+			return queue[:count]
 		}
 	}
-	for range sharedTurns {
-		l.turnIndex = (l.turnIndex + 1) % len(sharedTurns)
-		if level = sharedTurns[l.turnIndex]; len(l.jobs[level]) > 0 {
-			return level, true
-		}
-	}
-	return 0, false
+	l.freeSlots++
+	return nil
 }
