@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// gcPercent halves the collector's work on the heap of the background devices.
-	gcPercent = 200
+	// gcPercent quarters the collector's work on the heap of the background devices.
+	gcPercent = 400
 	// memoryLimitFraction of the machine's memory makes the collector work harder instead.
 	memoryLimitFraction = 0.7
 	// niceIncrement gives a thread of a sibling, node or probe three times the weight of a worker's.
