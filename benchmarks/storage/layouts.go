@@ -12,7 +12,7 @@ import (
 )
 
 // checkpointBytes is the size of a memtable and of a segment.
-const checkpointBytes = 64 << 20
+const checkpointBytes = 32 << 20
 
 // layout stores records of recordBytes each. Durability is the write-ahead log's job, so a layout
 // syncs only at a checkpoint.
@@ -23,16 +23,16 @@ type layout interface {
 	visitRecords(value []byte, visit func(record []byte) bool) bool
 }
 
-func openDatabase(directory string, separatesValues bool) *pebble.DB {
+func openDatabase(directory string, separatesValues bool, blockBytes, referenceDepth int) *pebble.DB {
 	options := &pebble.Options{
-		DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, CacheSize: 128 << 20,
+		DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, CacheSize: 256 << 20, MaxOpenFiles: 4096,
 		MemTableSize: checkpointBytes, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 12, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 	}
-	options.Levels[0].BlockSize, options.Levels[0].FilterPolicy, options.TargetFileSizes[0] = 16<<10, bloom.FilterPolicy(10), 16<<20
+	options.Levels[0].BlockSize, options.Levels[0].FilterPolicy, options.TargetFileSizes[0] = blockBytes, bloom.FilterPolicy(10), 16<<20
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: separatesValues, MinimumSize: 256, MaxBlobReferenceDepth: 100, RewriteMinimumAge: 10 * time.Minute, TargetGarbageRatio: 0.25}
+		return pebble.ValueSeparationPolicy{Enabled: separatesValues, MinimumSize: 256, MaxBlobReferenceDepth: referenceDepth, RewriteMinimumAge: 10 * time.Minute, TargetGarbageRatio: 0.25}
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return must(pebble.Open(filepath.Join(directory, "state"), options))

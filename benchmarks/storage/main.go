@@ -39,6 +39,8 @@ func must[T any](value T, err error) T {
 func main() {
 	name := flag.String("layout", "separated", "inline, separated, segments or batched-index")
 	recordCount := flag.Int("records", 5_000_000, "records to append")
+	blockBytes := flag.Int("block-bytes", 16<<10, "size of Pebble's blocks")
+	referenceDepth := flag.Int("reference-depth", 1000, "overlapping blob files above which a compaction rewrites bodies")
 	flag.Parse()
 	directory := must(os.MkdirTemp("", "storage-"))
 	defer os.RemoveAll(directory)
@@ -53,7 +55,7 @@ func main() {
 	default:
 		panic(fmt.Sprintf("unknown -layout %q", *name))
 	}
-	db, heads := openDatabase(directory, *name == "separated"), make([]uint64, groupCount)
+	db, heads := openDatabase(directory, *name == "separated", *blockBytes, *referenceDepth), make([]uint64, groupCount)
 	defer db.Close()
 	appendRecords(db, records, heads, *recordCount)
 	appendTime, writtenBytes := readUsage()

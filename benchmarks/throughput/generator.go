@@ -10,14 +10,25 @@ import (
 	"time"
 )
 
-// pacingInterval is how often the generator issues the messages that are due.
-const pacingInterval = 500 * time.Microsecond
+const (
+	// pacingInterval is how often the generator issues the messages that are due.
+	pacingInterval = 500 * time.Microsecond
+	// maxGroupInFlight keeps a sender's cursor within the records that a server checks for duplicates
+	// in memory. The generator waits at this limit, so the distribution over groups stays the same.
+	maxGroupInFlight = 1000
+)
+
+type groupState struct {
+	cursor        uint32
+	inFlightCount int32
+}
 
 type message struct {
 	// id is the index in generator.messages.
 	id, group uint32
-	// cursor is a sequence that the group had reached before the first attempt.
+	// cursor is a sequence that the group had reached before any attempt that may have been applied.
 	cursor, sequence uint32
+	mayBeApplied     bool
 	// scheduled counts from the generator's start. latency counts from scheduled.
 	scheduled, latency time.Duration
 }
@@ -33,14 +44,15 @@ type generator struct {
 
 	mutex                                        sync.Mutex
 	messages                                     []message
-	cursors                                      []uint32 // by group
+	groups                                       []groupState
+	nextGroup                                    int
 	inFlightCount, acknowledgedCount, retryCount int
 }
 
 func newGenerator(o *options, fail context.CancelCauseFunc) *generator {
 	// The capacity is only address space, and avoids copying the slice during a measurement.
 	g, total := &generator{options: o, fail: fail, start: time.Now(), messages: make([]message, 0, 1<<25)}, 0.0
-	g.cursors = make([]uint32, o.groupCount)
+	g.groups = make([]groupState, o.groupCount)
 	for rank := range o.groupCount {
 		total += math.Pow(float64(rank+1), -o.zipfExponent)
 		g.cumulativeWeights = append(g.cumulativeWeights, total)
@@ -63,9 +75,13 @@ func (g *generator) startSenders(ctx context.Context, target system) {
 }
 
 // resendMessage queues a message again. Its latency still counts from its scheduled time.
-func (g *generator) resendMessage(id uint64) {
+func (g *generator) resendMessage(id uint64, mayBeApplied bool) {
 	g.mutex.Lock()
 	m := g.messages[id]
+	if m.mayBeApplied = m.mayBeApplied || mayBeApplied; !m.mayBeApplied {
+		m.cursor = g.groups[m.group].cursor
+	}
+	g.messages[id] = m
 	g.retryCount++
 	g.mutex.Unlock()
 	g.queues[int(m.group)%g.connectionCount] <- []message{m}
@@ -80,7 +96,7 @@ func (g *generator) recordAcknowledgement(id, sequence uint64) {
 		g.fail(fmt.Errorf("message %d got sequence %d after %d", id, sequence, m.sequence))
 	}
 	m.sequence, m.latency = uint32(sequence), now-m.scheduled
-	g.cursors[m.group] = m.sequence
+	g.groups[m.group] = groupState{m.sequence, g.groups[m.group].inFlightCount - 1}
 	g.inFlightCount--
 	g.acknowledgedCount++
 }
@@ -92,7 +108,7 @@ func (g *generator) runLoad(ctx context.Context, rate float64, begin, end time.T
 		g.mutex.Lock()
 		now := time.Since(g.start)
 		batches := make([][]message, g.connectionCount)
-		for g.inFlightCount < g.maxInFlight {
+		for g.inFlightCount < g.maxInFlight && g.groups[g.nextGroup].inFlightCount < maxGroupInFlight {
 			scheduled := now
 			if rate > 0 {
 				scheduled = begin.Sub(g.start) + time.Duration(float64(len(g.messages)-first)/rate*float64(time.Second))
@@ -135,8 +151,10 @@ func (g *generator) collectLatencies(ctx context.Context, first, end int) ([]tim
 }
 
 func (g *generator) drawMessage(scheduled time.Duration) message {
-	group, _ := slices.BinarySearch(g.cumulativeWeights, rand.Float64()*g.cumulativeWeights[g.groupCount-1])
-	m := message{id: uint32(len(g.messages)), group: uint32(group), cursor: g.cursors[group], scheduled: scheduled}
+	group := &g.groups[g.nextGroup]
+	group.inFlightCount++
+	m := message{id: uint32(len(g.messages)), group: uint32(g.nextGroup), cursor: group.cursor, scheduled: scheduled}
+	g.nextGroup, _ = slices.BinarySearch(g.cumulativeWeights, rand.Float64()*g.cumulativeWeights[g.groupCount-1])
 	g.messages = append(g.messages, m)
 	g.inFlightCount++
 	return m

@@ -108,7 +108,7 @@ func (s *korvelSystem) handleResponse(response *korvelv1.Response) {
 	if refusal := response.GetError(); refusal == nil {
 		s.load.recordAcknowledgement(response.Id-1, response.GetSend().GetSequence())
 	} else if delay := client.GetRetryDelay(refusal); delay > 0 {
-		time.AfterFunc(delay, func() { s.load.resendMessage(response.Id - 1) })
+		time.AfterFunc(delay, func() { s.load.resendMessage(response.Id-1, refusal.Code == korvelv1.Error_OUTCOME_UNKNOWN) })
 	} else {
 		s.load.fail(refusal)
 	}

@@ -16,6 +16,7 @@ func buildPebbleOptions(config HostConfig, fail func(error)) *pebble.Options {
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   int64(config.BlockCacheBytes),
+		MaxOpenFiles:                4096, // about 30 GB of state
 		MemTableSize:                uint64(config.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       12,
@@ -37,9 +38,9 @@ func buildPebbleOptions(config HostConfig, fail func(error)) *pebble.Options {
 	options.TargetFileSizes[0] = 16 << 20
 	// A flushable ingestion relies on Pebble's log for durability.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	// Compactions move references instead of message bodies.
+	// Compactions move references instead of message bodies. See journal/message-storage.md.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, RewriteMinimumAge: 10 * time.Minute, TargetGarbageRatio: 0.25}
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 1000, RewriteMinimumAge: 10 * time.Minute, TargetGarbageRatio: 0.25}
 	}
 	// Most values are ciphertext, keys and signatures.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
