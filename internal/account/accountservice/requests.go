@@ -94,8 +94,14 @@ func (c deviceCall) syncAccount(cursors *korvelv1.SyncAccountRequest) (*korvelv1
 	return c.readUpdate(cursors)
 }
 
+func (s *service) viewLargeRows(read func(shard.Reader) error) error {
+	s.readSlots <- struct{}{}
+	defer func() { <-s.readSlots }()
+	return s.replica.View(read)
+}
+
 func (c deviceCall) readUpdate(cursors *korvelv1.SyncAccountRequest) (*korvelv1.Response, error) {
-	return readThrough(c.replica.View, func(reader shard.Reader) (*korvelv1.Response, error) {
+	return readThrough(c.viewLargeRows, func(reader shard.Reader) (*korvelv1.Response, error) {
 		if _, err := account.AuthorizeCaller(reader, c.caller); err != nil {
 			return nil, err
 		}
@@ -111,9 +117,12 @@ func (c deviceCall) getLink() (*korvelv1.Response, error) {
 	read := func(reader shard.Reader) (*korvelv1.GetLinkResponse, error) { return account.GetLink(reader, c.caller) }
 	ctx, cancel := context.WithTimeout(c.ctx, linkWaitTimeout)
 	defer cancel()
-	link, err := readLinearizably(c.ctx, c.service, read)
+	if err := c.replica.ReadBarrier(c.ctx); err != nil {
+		return nil, err
+	}
+	link, err := readThrough(c.viewLargeRows, read)
 	for korvelv1.GetErrorCode(err) == korvelv1.Error_NOT_FOUND && sleepFor(ctx, linkPollInterval) {
-		link, err = readThrough(c.replica.View, read)
+		link, err = readThrough(c.viewLargeRows, read)
 	}
 	return &korvelv1.Response{Body: &korvelv1.Response_Link{Link: link}}, err
 }

@@ -61,9 +61,9 @@ func NewFactory(config Config) shard.ServiceFactory {
 		config.IsOnline = func(shard.ID, string) bool { return true }
 	}
 	admitter, claims := &account.Admitter{Issuer: config.Issuer, KeySet: config.KeySet}, newClaimLimiter()
-	uploadSlots := make(chan struct{}, runtime.GOMAXPROCS(0))
+	uploadSlots, readSlots := make(chan struct{}, runtime.GOMAXPROCS(0)), make(chan struct{}, runtime.GOMAXPROCS(0))
 	return func(replica shard.Replica, router shard.Router) shard.Service {
-		return &service{config: config, admitter: admitter, claims: claims, uploadSlots: uploadSlots, replica: replica, router: router}
+		return &service{config: config, admitter: admitter, claims: claims, uploadSlots: uploadSlots, readSlots: readSlots, replica: replica, router: router}
 	}
 }
 
@@ -76,6 +76,8 @@ type service struct {
 	rowCache account.RowCache
 	// uploadSlots bounds the node's concurrent KeyPackage verifications, which would delay Raft.
 	uploadSlots chan struct{}
+	// readSlots bounds the node's concurrent reads of up to 24 MiB, which a request of a few bytes starts.
+	readSlots chan struct{}
 
 	mutex  sync.Mutex
 	leader *leader

@@ -59,9 +59,11 @@ func (c *call) fetchRecords(request *korvelv1.FetchRequest) (response *korvelv1.
 	if response = position.AnswerFetch(request); response != nil {
 		return response, nil
 	}
-	err = c.readSnapshot(func(view *group.View) (err error) {
-		response, err = view.FetchRecords(c.id, c.caller.User, request, position)
-		return err
+	err = c.fetchWorkers.runTask(func() error {
+		return c.readSnapshot(func(view *group.View) (err error) {
+			response, err = view.FetchRecords(c.id, c.caller.User, request, position)
+			return err
+		})
 	})
 	return response, err
 }

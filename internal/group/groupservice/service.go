@@ -51,6 +51,8 @@ type node struct {
 	replicaCount *atomic.Int64
 	// Refreshes have their own workers, so that they never queue behind other work.
 	refreshWorkers, ordinaryWorkers, scanWorkers workerLimit
+	// fetchWorkers bounds the memory of responses, which a request of a few bytes can fill with 8 MiB.
+	fetchWorkers workerLimit
 }
 
 type service struct {
@@ -70,8 +72,8 @@ func NewFactory(config Config) shard.ServiceFactory {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	shared := &node{
 		config: config, replicaCount: new(atomic.Int64), admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
-		epochs:          &epochCache{entries: group.NewCache[*group.Epoch](config.CacheBytes / 4)},
-		refreshWorkers:  newWorkerLimit(refreshQueueTimeout),
+		epochs:         &epochCache{entries: group.NewCache[*group.Epoch](config.CacheBytes / 4)},
+		refreshWorkers: newWorkerLimit(refreshQueueTimeout), fetchWorkers: newWorkerLimit(refreshQueueTimeout),
 		ordinaryWorkers: newWorkerLimit(ordinaryQueueTimeout), scanWorkers: newWorkerLimit(ordinaryQueueTimeout),
 	}
 	return func(replica shard.Replica, router shard.Router) shard.Service {
