@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -26,8 +27,8 @@ const (
 )
 
 // authorizeCaller returns the identity under which the call's administrator acts on user.
-func (s *Server) authorizeCaller(ctx context.Context, user string) (*servicepb.Caller, error) {
-	administrator, err := s.AuthenticateCall(ctx)
+func (s *Server) authorizeCaller(ctx context.Context, user string, request sizedRequest) (*servicepb.Caller, error) {
+	administrator, err := s.admitCall(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +48,7 @@ func checkResponse(response *korvelv1.Response, err error) error {
 }
 
 func (s *Server) callAccount(ctx context.Context, user string, request *korvelv1.Request) (*korvelv1.Response, error) {
-	caller, err := s.authorizeCaller(ctx, user)
+	caller, err := s.authorizeCaller(ctx, user, request)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +74,7 @@ func (s *Server) GetRevocation(ctx context.Context, request *korvelv1.GetDeviceR
 
 // GetAccount implements korvelv1.AdminServer.
 func (s *Server) GetAccount(ctx context.Context, request *korvelv1.GetAccountRequest) (*korvelv1.AccountSummary, error) {
-	if _, err := s.authorizeCaller(ctx, request.User); err != nil {
+	if _, err := s.authorizeCaller(ctx, request.User, request); err != nil {
 		return nil, err
 	}
 	summary, err := accountservice.GetAccount.Call(ctx, s.config.Router, s.locateAccount(request.User), request)
@@ -85,7 +86,7 @@ func (s *Server) GetAccount(ctx context.Context, request *korvelv1.GetAccountReq
 
 // DeactivateAccount implements korvelv1.AdminServer.
 func (s *Server) DeactivateAccount(ctx context.Context, request *korvelv1.DeactivateAccountRequest) (*korvelv1.AccountSummary, error) {
-	caller, err := s.authorizeCaller(ctx, request.User)
+	caller, err := s.authorizeCaller(ctx, request.User, request)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +101,7 @@ func (s *Server) FindUsers(ctx context.Context, request *korvelv1.FindUsersReque
 	if err := s.checkListRequest(ctx, request, &request.Limit); err != nil {
 		return nil, err
 	}
-	users, err := mergePages(s.config.Router.Layout().ListShards(shard.KindAccount), request.Limit, cmp.Compare, func(id shard.ID) ([]string, error) {
+	users, err := mergePages(ctx, s.listSlots, s.config.Router.Layout().ListShards(shard.KindAccount), request.Limit, cmp.Compare, func(id shard.ID) ([]string, error) {
 		response, err := accountservice.FindUsers.Call(ctx, s.config.Router, id, request)
 		return response.GetUsers(), err
 	})
@@ -120,7 +121,7 @@ func (s *Server) ReadAuditLog(ctx context.Context, request *korvelv1.ReadAuditLo
 		ids = []shard.ID{s.locateAccount(request.User)}
 	}
 	compareDescending := func(a, b *korvelv1.AuditEntry) int { return bytes.Compare(b.Cursor, a.Cursor) }
-	entries, err := mergePages(ids, request.Limit, compareDescending, func(id shard.ID) ([]*korvelv1.AuditEntry, error) {
+	entries, err := mergePages(ctx, s.listSlots, ids, request.Limit, compareDescending, func(id shard.ID) ([]*korvelv1.AuditEntry, error) {
 		response, err := accountservice.ReadAuditLog.Call(ctx, s.config.Router, id, request)
 		return response.GetEntries(), err
 	})
@@ -128,23 +129,23 @@ func (s *Server) ReadAuditLog(ctx context.Context, request *korvelv1.ReadAuditLo
 }
 
 // checkListRequest authenticates a call that goes to every shard, and sets its default limit.
-func (s *Server) checkListRequest(ctx context.Context, request interface{ SizeVT() int }, limit *uint32) error {
-	const maxRequestBytes = 1024
-	if _, err := s.AuthenticateCall(ctx); err != nil {
+func (s *Server) checkListRequest(ctx context.Context, request sizedRequest, limit *uint32) error {
+	if _, err := s.admitCall(ctx, request); err != nil {
 		return err
 	}
 	if *limit = cmp.Or(*limit, defaultPageSize); *limit > MaxPageSize {
 		return status.Errorf(codes.InvalidArgument, "limit is %d, the maximum is %d", *limit, MaxPageSize)
-	}
-	if size := request.SizeVT(); size > maxRequestBytes {
-		return status.Errorf(codes.InvalidArgument, "request has %d bytes, the maximum is %d", size, maxRequestBytes)
 	}
 	return nil
 }
 
 // mergePages returns the first limit elements of the shards' pages. It fails if any shard does,
 // because a partial list would read as complete.
-func mergePages[T any](ids []shard.ID, limit uint32, compare func(a, b T) int, readPage func(shard.ID) ([]T, error)) ([]T, error) {
+func mergePages[T any](ctx context.Context, slots *semaphore.Weighted, ids []shard.ID, limit uint32, compare func(a, b T) int, readPage func(shard.ID) ([]T, error)) ([]T, error) {
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer slots.Release(1)
 	pages := make([][]T, len(ids))
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentShardCalls)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -24,23 +25,37 @@ type Config struct {
 	GetClusterStatus func(context.Context) cluster.Status
 }
 
-// Server implements korvelv1.AdminServer. It holds no state, so any node can serve any call.
+const (
+	maxRequestBytes = 1 << 10
+	// maxConcurrentLists bounds the calls that hold a page of every shard.
+	maxConcurrentLists = 4
+)
+
+// Server implements korvelv1.AdminServer. It holds no session, so any node can serve any call.
 type Server struct {
 	korvelv1.UnimplementedAdminServer
-	config Config
+	config    Config
+	listSlots *semaphore.Weighted
 }
 
 // NewServer returns a Server.
-func NewServer(config Config) *Server { return &Server{config: config} }
+func NewServer(config Config) *Server {
+	return &Server{config: config, listSlots: semaphore.NewWeighted(maxConcurrentLists)}
+}
 
 // AttachToken returns a context whose Admin calls carry an administrator's ID token.
 func AttachToken(ctx context.Context, idToken string) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+idToken)
 }
 
-// AuthenticateCall returns the name of the administrator whose token the call carries, or a gRPC
-// status error.
-func (s *Server) AuthenticateCall(ctx context.Context) (string, error) {
+type sizedRequest interface{ SizeVT() int }
+
+// admitCall returns the name of the administrator whose token the call carries, or a gRPC status
+// error.
+func (s *Server) admitCall(ctx context.Context, request sizedRequest) (string, error) {
+	if size := request.SizeVT(); size > maxRequestBytes {
+		return "", status.Errorf(codes.InvalidArgument, "request has %d bytes, the limit is %d", size, maxRequestBytes)
+	}
 	values := metadata.ValueFromIncomingContext(ctx, "authorization")
 	if len(values) != 1 || !strings.HasPrefix(values[0], "Bearer ") {
 		return "", status.Error(codes.Unauthenticated, "metadata authorization must hold one Bearer token")
@@ -80,10 +95,14 @@ func convertServiceError(err error) error {
 }
 
 // GetClusterHealth implements korvelv1.AdminServer.
-func (s *Server) GetClusterHealth(ctx context.Context, _ *korvelv1.GetClusterHealthRequest) (*korvelv1.ClusterHealth, error) {
-	if _, err := s.AuthenticateCall(ctx); err != nil {
+func (s *Server) GetClusterHealth(ctx context.Context, request *korvelv1.GetClusterHealthRequest) (*korvelv1.ClusterHealth, error) {
+	if _, err := s.admitCall(ctx, request); err != nil {
 		return nil, err
 	}
+	if err := s.listSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.listSlots.Release(1)
 	clusterStatus := s.config.GetClusterStatus(ctx)
 	health := &korvelv1.ClusterHealth{Healthy: clusterStatus.Healthy}
 	for _, node := range clusterStatus.Nodes {

@@ -72,7 +72,7 @@ func (v *Verifier) RedeemCode(ctx context.Context, authorization Authorization, 
 	if config.ClientSecret = clientSecret; clientSecret == "" {
 		config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
 	}
-	return extractIDToken(config.Exchange(oidc.ClientContext(ctx, v.config.HTTPClient), query.Get("code"), oauth2.VerifierOption(authorization.CodeVerifier)))
+	return extractIDToken(config.Exchange(oidc.ClientContext(ctx, v.tokenClient), query.Get("code"), oauth2.VerifierOption(authorization.CodeVerifier)))
 }
 
 func extractIDToken(token *oauth2.Token, err error) (string, error) {

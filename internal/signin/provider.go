@@ -48,7 +48,7 @@ func (v *Verifier) getProvider() (*provider, error) {
 }
 
 func (v *Verifier) discoverProvider() (provider, error) {
-	ctx, cancel := context.WithTimeout(oidc.ClientContext(context.Background(), v.config.HTTPClient), providerTimeout)
+	ctx, cancel := context.WithTimeout(oidc.ClientContext(context.Background(), v.keyClient), providerTimeout)
 	defer cancel()
 	discovered, err := oidc.NewProvider(ctx, v.config.IssuerURL)
 	if err != nil {

@@ -65,6 +65,8 @@ type Verifier struct {
 	config    Config
 	discovery singleflight.Group
 	provider  atomic.Pointer[provider]
+	// Separate limits keep the redemption of codes from delaying the download of keys.
+	keyClient, tokenClient *http.Client
 }
 
 // NewVerifier validates config. It contacts the provider only when the first token arrives.
@@ -79,7 +81,7 @@ func NewVerifier(config Config) (*Verifier, error) {
 	config.AdministratorClaim = cmp.Or(config.AdministratorClaim, "groups")
 	config.MaxAge = cmp.Or(config.MaxAge, defaultMaxAge)
 	config.HTTPClient = cmp.Or(config.HTTPClient, &http.Client{Timeout: providerTimeout})
-	return &Verifier{config: config}, nil
+	return &Verifier{config: config, keyClient: limitRequestRate(*config.HTTPClient), tokenClient: limitRequestRate(*config.HTTPClient)}, nil
 }
 
 func checkIssuerURL(issuerURL string) error {

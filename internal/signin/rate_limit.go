@@ -1,0 +1,35 @@
+package signin
+
+import (
+	"cmp"
+	"net/http"
+
+	"golang.org/x/time/rate"
+)
+
+// Any client can cause a request to the provider, with an unknown key ID or authorization code.
+const (
+	providerRequestsPerSecond = 5
+	providerRequestBurst      = 20
+)
+
+type rateLimitedTransport struct {
+	base    http.RoundTripper
+	limiter *rate.Limiter
+}
+
+func limitRequestRate(client http.Client) *http.Client {
+	client.Transport = rateLimitedTransport{cmp.Or(client.Transport, http.DefaultTransport), rate.NewLimiter(providerRequestsPerSecond, providerRequestBurst)}
+	return &client
+}
+
+// RoundTrip fails at once if the request would have to wait past its deadline.
+func (t rateLimitedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := t.limiter.Wait(request.Context()); err != nil {
+		if request.Body != nil {
+			_ = request.Body.Close()
+		}
+		return nil, err
+	}
+	return t.base.RoundTrip(request)
+}
