@@ -26,7 +26,7 @@ const (
 	defaultSelfUpdateInterval = 7 * 24 * time.Hour
 	defaultTakeoverTimeout    = 1500 * time.Millisecond
 	defaultMaxReplayRecords   = 4
-	defaultMaxLoadedGroups    = 4096
+	defaultMaxLoadedGroups    = 512
 
 	downloadMutexCount = 1024
 	parsedCommitCount  = 4096
@@ -66,7 +66,7 @@ type Config struct {
 	// journal/replay-or-resync.md.
 	MaxReplayRecords uint64
 	// MaxLoadedGroups bounds the groups whose state stays in memory if there is a Store. Zero means
-	// 4,096. A lower value trades refresh time for memory; see journal/device-storage.md.
+	// 512. A higher value trades memory for refresh time; see journal/device-storage.md.
 	MaxLoadedGroups int
 	// DisableSharedRefresh makes this device leave a sibling's refresh alone until that stalls, for
 	// example on a metered link. See journal/shared-refresh.md.

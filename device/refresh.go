@@ -19,6 +19,11 @@ const (
 	maxCommitFailures = 2
 	// membersPerReplayRecord scales the replay limit with the size of the tree that a resync needs.
 	membersPerReplayRecord = 8
+	// resyncOverheadBytes stands for a resync's GroupInfo and extra round trip.
+	resyncOverheadBytes = 1 << 10
+	// A larger group than maxUncontendedMembers replays even if a resync is smaller, because many of its
+	// users may refresh at once, and each resync takes an epoch of its own.
+	maxUncontendedMembers = 512
 )
 
 // processStart is the origin of monotonic times that are stored as integers.
@@ -200,11 +205,7 @@ func (g *group) replayShortBacklog(ctx context.Context, conflict *korvelv1.Confl
 		if isLong && !isContended {
 			return false, nil
 		}
-		request := &korvelv1.FetchRequest{AfterSequence: queuedSequence, UseReplayLimit: !isContended}
-		response, err := g.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
-		g.device.refresher.recordProgress()
-		g.enqueue(response.GetFetch().GetHeadSequence(), response.GetFetch().GetRecords(), math.MaxInt)
-		if err != nil || g.getQueuedSequence() < target {
+		if err := g.fetchBacklog(ctx, queuedSequence, isContended); err != nil || g.getQueuedSequence() < target {
 			return false, err
 		}
 	}
@@ -212,6 +213,36 @@ func (g *group) replayShortBacklog(ctx context.Context, conflict *korvelv1.Confl
 		err = g.applyQueue(ctx)
 	}
 	return true, err
+}
+
+// fetchBacklog queues the records after afterSequence, unless a resync is cheaper.
+func (g *group) fetchBacklog(ctx context.Context, afterSequence uint64, isContended bool) (err error) {
+	request := &korvelv1.FetchRequest{AfterSequence: afterSequence, OnlyIfComplete: !isContended}
+	switch {
+	case isContended:
+	case g.getView().memberCount > maxUncontendedMembers:
+		request.UseReplayLimit = true
+	default:
+		if request.MaxBytes, err = g.estimateResyncBytes(ctx); err != nil {
+			return err
+		}
+	}
+	response, err := g.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+	if err == nil {
+		g.device.refresher.recordProgress()
+		g.enqueue(response.GetFetch().GetHeadSequence(), response.GetFetch().GetRecords(), math.MaxInt)
+	}
+	return err
+}
+
+// estimateResyncBytes returns the cost of a resync as a download size, from the last known tree.
+func (g *group) estimateResyncBytes(ctx context.Context) (byteCount uint32, err error) {
+	err = g.compute(ctx, func(t *transaction) error {
+		pruned, err := t.mls.Tree().MarshalPruned(t.mls.OwnIndex(), t.mls.OwnIndex())
+		byteCount = uint32(len(pruned)) + resyncOverheadBytes
+		return err
+	})
+	return byteCount, err
 }
 
 // waitUntilResumed waits until this connection has read the account and the groups' heads.

@@ -26,9 +26,10 @@ func (g *group) attemptResync(ctx context.Context) (result attemptResult, err er
 	d := g.device
 	err = d.account.useGeneration(ctx, virtualclient.OperationLeafNode, func(generation generation) error {
 		view := g.getView()
-		request := &korvelv1.GetGroupInfoRequest{Pruned: true, Reserve: view.isStale(generation.revocationCount)}
+		request := &korvelv1.GetGroupInfoRequest{Pruned: true, CompressTree: true, Reserve: view.isStale(generation.revocationCount)}
 		response, err := g.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})
-		if err != nil {
+		// A sibling may have refreshed the leaf meanwhile.
+		if err != nil || request.Reserve && !g.getView().isStale(generation.revocationCount) {
 			return err
 		}
 		var prepared *submission
@@ -61,7 +62,11 @@ func (g *group) prepareResync(response *korvelv1.GetGroupInfoResponse, seenEpoch
 	if response.Pruned {
 		parseTree = mls.ParsePrunedTree
 	}
-	tree, err := parseTree(d.mlsConfig, &info.Context, response.Tree)
+	encodedTree, err := korvelv1.DecompressBlock(response.Tree, korvelv1.MaxFrameBytes)
+	if err != nil {
+		return nil, fmt.Errorf("%w: tree: %w", errInvalidResponse, err)
+	}
+	tree, err := parseTree(d.mlsConfig, &info.Context, encodedTree)
 	if err != nil {
 		return nil, err
 	}

@@ -9,8 +9,6 @@ import (
 	mathrand "math/rand/v2"
 	"time"
 
-	"github.com/klauspost/compress/snappy"
-
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -115,11 +113,7 @@ func (c *connection) handleField(field wireField) error {
 	if field.number != fieldCompressed {
 		return c.handleRequestField(field)
 	}
-	// Decode reports a malformed length.
-	if size, _ := snappy.DecodedLen(field.bytes); size > korvelv1.MaxDecompressedBytes {
-		return fmt.Errorf("compressed_requests expands to %d bytes, the limit is %d", size, korvelv1.MaxDecompressedBytes)
-	}
-	requests, err := snappy.Decode(nil, field.bytes)
+	requests, err := korvelv1.DecompressBlock(field.bytes, korvelv1.MaxDecompressedBytes)
 	if err != nil {
 		return fmt.Errorf("compressed_requests: %w", err)
 	}

@@ -49,11 +49,17 @@ func (v *View) FetchRecords(id ID, user string, request *korvelv1.FetchRequest, 
 	if request.UseReplayLimit {
 		limit = fetchLimit{maxBytes: baseReplayBytes + replayBytesPerMember*position.memberCount}
 	}
+	if request.OnlyIfComplete {
+		limit.minCount = 0
+	}
 	for _, span := range spans {
 		if last := cmp.Or(span.LastSequence, position.Head); cursor < last {
 			v.appendRecords(response, id, max(cursor+1, span.FirstSequence), last, limit)
 			break
 		}
+	}
+	if count := len(response.Records); request.OnlyIfComplete && count > 0 && response.Records[count-1].Sequence < response.HeadSequence {
+		response.Records = nil
 	}
 	return response, nil
 }

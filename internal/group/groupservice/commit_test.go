@@ -244,6 +244,12 @@ func TestPaddedRecordIsNotReplayed(t *testing.T) {
 		if fetched := f.requireSuccess(loser, &korvelv1.FetchRequest{AfterSequence: 2, MaxBytes: 1}).GetFetch(); len(fetched.Records) != 1 {
 			f.Fatalf("fetched %d records, expected 1", len(fetched.Records))
 		}
+		for maxBytes, expectedCount := range map[uint32]int{1: 0, uint32(f.fetchRecords(loser, 2).Records[0].SizeVT()) + 100: 0, 4 << 20: 2} {
+			request := &korvelv1.FetchRequest{AfterSequence: 2, MaxBytes: maxBytes, OnlyIfComplete: true}
+			if count := len(f.requireSuccess(loser, request).GetFetch().Records); count != expectedCount {
+				f.Fatalf("only_if_complete with max_bytes %d returned %d records, expected %d", maxBytes, count, expectedCount)
+			}
+		}
 		padded := grouptest.Must(padder.Group.Commit(mls.CommitOptions{AuthenticatedData: make([]byte, 2000)}))
 		f.requireError(padder, &korvelv1.CommitRequest{Commit: padded.Message.Marshal()}, korvelv1.Error_TOO_LARGE)
 	})

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/klauspost/compress/snappy"
+
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
@@ -30,6 +32,9 @@ func (c *call) serveRead(request *korvelv1.Request) (*korvelv1.Response, error) 
 		return &korvelv1.Response{Body: reply}, c.runRead(func() (err error) { reply.Tree, err = c.getTree(body.GetTree); return err })
 	case *korvelv1.Request_GetGroupInfo:
 		response, err := c.getGroupInfo(body.GetGroupInfo)
+		if err == nil && body.GetGroupInfo.CompressTree {
+			response.Tree = snappy.Encode(nil, response.Tree)
+		}
 		return &korvelv1.Response{Body: &korvelv1.Response_GroupInfo{GroupInfo: response}}, err
 	}
 	return nil, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "%T is not a group request", request.Body)

@@ -849,6 +849,8 @@ type FetchRequest struct {
 	MaxBytes uint32 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// Instead of max_bytes, apply the limit of Conflict.records.
 	UseReplayLimit bool `protobuf:"varint,3,opt,name=use_replay_limit,json=useReplayLimit,proto3" json:"use_replay_limit,omitempty"`
+	// Return no record unless all up to the head fit in the limit.
+	OnlyIfComplete bool `protobuf:"varint,4,opt,name=only_if_complete,json=onlyIfComplete,proto3" json:"only_if_complete,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -900,6 +902,13 @@ func (x *FetchRequest) GetMaxBytes() uint32 {
 func (x *FetchRequest) GetUseReplayLimit() bool {
 	if x != nil {
 		return x.UseReplayLimit
+	}
+	return false
+}
+
+func (x *FetchRequest) GetOnlyIfComplete() bool {
+	if x != nil {
+		return x.OnlyIfComplete
 	}
 	return false
 }
@@ -1254,7 +1263,9 @@ type GetGroupInfoRequest struct {
 	// Return only the part of the tree that replacing the user's leaf needs.
 	Pruned bool `protobuf:"varint,1,opt,name=pruned,proto3" json:"pruned,omitempty"`
 	// Reserve the epoch. Granted only when the user's leaf is stale.
-	Reserve       bool `protobuf:"varint,2,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	Reserve bool `protobuf:"varint,2,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	// Return the tree as one Snappy block.
+	CompressTree  bool `protobuf:"varint,3,opt,name=compress_tree,json=compressTree,proto3" json:"compress_tree,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1299,6 +1310,13 @@ func (x *GetGroupInfoRequest) GetPruned() bool {
 func (x *GetGroupInfoRequest) GetReserve() bool {
 	if x != nil {
 		return x.Reserve
+	}
+	return false
+}
+
+func (x *GetGroupInfoRequest) GetCompressTree() bool {
+	if x != nil {
+		return x.CompressTree
 	}
 	return false
 }
@@ -1523,11 +1541,12 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\rgeneration_id\x18\x02 \x01(\fR\fgenerationId\x12%\n" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequenceJ\x04\b\x03\x10\x04\"*\n" +
 	"\fSendResponse\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\"|\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\xa6\x01\n" +
 	"\fFetchRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12(\n" +
-	"\x10use_replay_limit\x18\x03 \x01(\bR\x0euseReplayLimit\"\x9e\x01\n" +
+	"\x10use_replay_limit\x18\x03 \x01(\bR\x0euseReplayLimit\x12(\n" +
+	"\x10only_if_complete\x18\x04 \x01(\bR\x0eonlyIfComplete\"\x9e\x01\n" +
 	"\rFetchResponse\x12+\n" +
 	"\arecords\x18\x01 \x03(\v2\x11.korvel.v1.RecordR\arecords\x12#\n" +
 	"\rhead_sequence\x18\x02 \x01(\x04R\fheadSequence\x12\x14\n" +
@@ -1560,10 +1579,11 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x0fGetTreeResponse\x12\x12\n" +
 	"\x04tree\x18\x01 \x01(\fR\x04tree\x12\x1d\n" +
 	"\n" +
-	"group_info\x18\x02 \x01(\fR\tgroupInfo\"G\n" +
+	"group_info\x18\x02 \x01(\fR\tgroupInfo\"l\n" +
 	"\x13GetGroupInfoRequest\x12\x16\n" +
 	"\x06pruned\x18\x01 \x01(\bR\x06pruned\x12\x18\n" +
-	"\areserve\x18\x02 \x01(\bR\areserve\"\xa7\x01\n" +
+	"\areserve\x18\x02 \x01(\bR\areserve\x12#\n" +
+	"\rcompress_tree\x18\x03 \x01(\bR\fcompressTree\"\xa7\x01\n" +
 	"\x14GetGroupInfoResponse\x12\x1d\n" +
 	"\n" +
 	"group_info\x18\x01 \x01(\fR\tgroupInfo\x12\x12\n" +

@@ -327,6 +327,7 @@ func (m *FetchRequest) CloneVT() *FetchRequest {
 	r.AfterSequence = m.AfterSequence
 	r.MaxBytes = m.MaxBytes
 	r.UseReplayLimit = m.UseReplayLimit
+	r.OnlyIfComplete = m.OnlyIfComplete
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -478,6 +479,7 @@ func (m *GetGroupInfoRequest) CloneVT() *GetGroupInfoRequest {
 	r := new(GetGroupInfoRequest)
 	r.Pruned = m.Pruned
 	r.Reserve = m.Reserve
+	r.CompressTree = m.CompressTree
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1209,6 +1211,16 @@ func (m *FetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyIfComplete {
+		i--
+		if m.OnlyIfComplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.UseReplayLimit {
 		i--
 		if m.UseReplayLimit {
@@ -1547,6 +1559,16 @@ func (m *GetGroupInfoRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CompressTree {
+		i--
+		if m.CompressTree {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Reserve {
 		i--
@@ -1978,6 +2000,9 @@ func (m *FetchRequest) SizeVT() (n int) {
 	if m.UseReplayLimit {
 		n += 2
 	}
+	if m.OnlyIfComplete {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2109,6 +2134,9 @@ func (m *GetGroupInfoRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Reserve {
+		n += 2
+	}
+	if m.CompressTree {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3854,6 +3882,26 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UseReplayLimit = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyIfComplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyIfComplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4682,6 +4730,26 @@ func (m *GetGroupInfoRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reserve = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompressTree", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CompressTree = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
