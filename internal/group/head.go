@@ -77,15 +77,18 @@ func (q *HeadQuery) ReadMisses(v *View) error {
 		if group == nil {
 			continue
 		}
-		group.fillHead(head, topic.Users)
-		for index, user := range topic.Users {
-			if member := v.GetMember(group.id, user); member != nil {
-				head.ReadableSequences[index] = cmp.Or(member.Spans[len(member.Spans)-1].LastSequence, servicepb.UnlimitedSequence)
-			}
-		}
 		if miss.needsSenders {
 			group.setSenders(v.ListMembers(group.id))
 			q.loadedGroups = append(q.loadedGroups, group)
+		}
+		group.fillHead(head, topic.Users)
+		for index, user := range topic.Users {
+			if head.ReadableSequences[index] != 0 {
+				continue
+			}
+			if member := v.GetMember(group.id, user); member != nil {
+				head.ReadableSequences[index] = cmp.Or(member.Spans[len(member.Spans)-1].LastSequence, servicepb.UnlimitedSequence)
+			}
 		}
 	}
 	return nil

@@ -59,6 +59,8 @@ func (t *transaction) applyMessage(command []byte) (err error) {
 	}
 	if cursor <= group.head {
 		if group.head-cursor > duplicateWindow || cursor+1 < group.FirstSequence {
+			group.reserveFingerprints(group.head - cursor)
+			t.machine.cacheGroup(group)
 			return ErrCursorTooOld
 		}
 		if t.result.Sequence, err = t.findRecentCopy(group, cursor, &message); t.result.Sequence != 0 || err != nil {
@@ -95,7 +97,8 @@ func (t *transaction) isMember(group *groupState, user []byte) bool {
 func (t *transaction) findRecentCopy(group *groupState, cursor uint64, message *storedRecord) (uint64, error) {
 	count := int(group.head - cursor)
 	if count > len(group.fingerprints) {
-		group.prependFingerprints(t.readFingerprints(group.id, cursor+1, count-len(group.fingerprints)))
+		group.reserveFingerprints(uint64(count))
+		group.fingerprints = slices.Insert(group.fingerprints, 0, t.readFingerprints(group.id, cursor+1, count-len(group.fingerprints))...)
 		t.machine.cacheGroup(group)
 	}
 	fingerprint := message.computeFingerprint()
@@ -157,7 +160,25 @@ func (v *View) AdvanceMessageCursor(command []byte) (copySequence uint64, advanc
 	if cursor+1 < group.FirstSequence {
 		return 0, nil, korvelv1.Errorf(korvelv1.Error_EXPIRED, "after_sequence %d precedes the oldest retained record, %d", cursor, group.FirstSequence)
 	}
-	advanced = bytes.Clone(command)
-	binary.BigEndian.PutUint64(advanced[messageCursorOffset:], group.head)
-	return 0, advanced, nil
+	return 0, replaceCursor(command, group.head), nil
+}
+
+// AdvanceCachedCursor is [View.AdvanceMessageCursor] without the store. It returns nil unless the
+// cached fingerprints exclude a copy. The caller must exclude Apply.
+func (m *Machine) AdvanceCachedCursor(command []byte) (advanced []byte) {
+	m.readMutex.Lock()
+	defer m.readMutex.Unlock()
+	id, cursor, message := new(View).parseMessageCommand(command) // Apply has parsed it.
+	group, found := m.groups.Get(id)
+	if !found || cursor+1 < group.FirstSequence || group.head-cursor > uint64(len(group.fingerprints)) ||
+		slices.Contains(group.fingerprints[len(group.fingerprints)-int(group.head-cursor):], message.computeFingerprint()) {
+		return nil
+	}
+	return replaceCursor(command, group.head)
+}
+
+func replaceCursor(command []byte, cursor uint64) []byte {
+	replaced := bytes.Clone(command)
+	binary.BigEndian.PutUint64(replaced[messageCursorOffset:], cursor)
+	return replaced
 }

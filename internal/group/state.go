@@ -7,8 +7,12 @@ import (
 	"korvel.example/korvel/internal/group/grouppb"
 )
 
-// duplicateWindow is the number of latest records that Apply searches for a duplicate message.
-const duplicateWindow = 2048
+const (
+	// duplicateWindow is the number of latest records that Apply searches for a duplicate message.
+	duplicateWindow = 2048
+	// maxFingerprints bounds the longer search that the leader can do in the cache.
+	maxFingerprints = 1 << 17
+)
 
 // senderSeed is secret, so two user names collide only by chance, with probability 2^-64.
 var senderSeed = maphash.MakeSeed()
@@ -64,10 +68,9 @@ func (g *groupState) advanceHead(fingerprint uint32) {
 	g.fingerprints = append(g.fingerprints, fingerprint)
 }
 
-// prependFingerprints adds older fingerprints, and capacity to keep twice as many from now on.
-func (g *groupState) prependFingerprints(older []uint32) {
-	capacity := max(cap(g.fingerprints), 4*(len(older)+len(g.fingerprints)))
-	g.fingerprints = slices.Insert(slices.Grow(g.fingerprints, capacity-len(g.fingerprints)), 0, older...)
+// reserveFingerprints makes the group keep at least twice count fingerprints from now on.
+func (g *groupState) reserveFingerprints(count uint64) {
+	g.fingerprints = slices.Grow(g.fingerprints, max(0, int(min(4*count, maxFingerprints))-len(g.fingerprints)))
 }
 
 // hasAllSenders reports whether a user who is not among senders is certain to have no leaf.

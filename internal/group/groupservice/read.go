@@ -40,7 +40,7 @@ func (c *call) serveRead(request *korvelv1.Request) (*korvelv1.Response, error) 
 	return nil, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "%T is not a group request", request.Body)
 }
 
-// runRead runs a read that encodes a tree. If the caller's leaf is stale, it is part of a refresh.
+// runRead runs a read of a tree or a replay. If the caller's leaf is stale, it is part of a refresh.
 func (c *call) runRead(read func() error) error {
 	workers := c.ordinaryWorkers
 	if c.caller.RevocationCount > 0 {
@@ -64,7 +64,11 @@ func (c *call) fetchRecords(request *korvelv1.FetchRequest) (response *korvelv1.
 	if response = position.AnswerFetch(request); response != nil {
 		return response, nil
 	}
-	err = c.fetchWorkers.runTask(func() error {
+	runTask := c.fetchWorkers.runTask
+	if request.UseReplayLimit {
+		runTask = c.runRead
+	}
+	err = runTask(func() error {
 		return c.readSnapshot(func(view *group.View) (err error) {
 			response, err = view.FetchRecords(c.id, c.caller.User, request, position)
 			return err

@@ -75,6 +75,11 @@ func (s *service) proposeMessage(ctx context.Context, command []byte, reply repl
 
 // searchAndProposeMessage performs a long duplicate search outside the apply loop.
 func (s *service) searchAndProposeMessage(ctx context.Context, command []byte, reply replyFunc) {
+	var advanced []byte
+	if s.useCache(func() { advanced = s.AdvanceCachedCursor(command) }) == nil && advanced != nil {
+		s.proposeMessage(ctx, advanced, reply)
+		return
+	}
 	var copySequence uint64
 	err := s.scanWorkers.runTask(func() error {
 		return s.readSnapshot(func(view *group.View) (err error) {

@@ -56,6 +56,22 @@ func TestRetriedMessageKeepsItsSequence(t *testing.T) {
 	}
 }
 
+func TestLaggingSenderNeedsNoScanAndKeepsDuplicateDetection(t *testing.T) {
+	runWithGroup(t, 1, func(f *fixture) {
+		sender, slots := f.members[0], f.cluster.Service(groupShard).(*service).scanWorkers.slots
+		for range cap(slots) {
+			slots <- struct{}{}
+		}
+		first := sender.BuildMessage("")
+		f.requireSequence(f.submitRequest(sender, first), 2)
+		for index := range uint64(5000) {
+			f.requireSequence(f.submitRequest(sender, sender.BuildMessage("")), 3+index)
+		}
+		<-slots
+		f.requireSequence(f.submitRequest(sender, first), 2)
+	})
+}
+
 func TestMessageEpochWindow(t *testing.T) {
 	runWithGroup(t, 3, func(f *fixture) {
 		sender, committer := f.members[0], f.members[1]
