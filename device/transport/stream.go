@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"sync"
@@ -35,7 +36,10 @@ func (c *connection) openGRPCStream(config Config, raw net.Conn) (frameStream, e
 		grpc.ForceCodecV2(korvelv1.Codec{}), grpc.MaxCallRecvMsgSize(korvelv1.MaxFrameBytes))
 }
 
-var writeBufferPool sync.Pool
+var (
+	writeBufferPool sync.Pool
+	readBufferPool  = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+)
 
 func (c *connection) openWebSocketStream(config Config, raw net.Conn) (frameStream, error) {
 	dialer := websocket.Dialer{
@@ -61,10 +65,16 @@ func (s webSocketStream) Send(frame *korvelv1.ClientFrame) error {
 }
 
 func (s webSocketStream) Recv() (*korvelv1.ServerFrame, error) {
-	_, encoded, err := s.socket.ReadMessage()
+	_, reader, err := s.socket.NextReader()
 	if err != nil {
 		return nil, err
 	}
+	buffer := readBufferPool.Get().(*bytes.Buffer)
+	defer readBufferPool.Put(buffer)
+	buffer.Reset()
+	if _, err := buffer.ReadFrom(reader); err != nil {
+		return nil, err
+	}
 	frame := &korvelv1.ServerFrame{}
-	return frame, frame.UnmarshalVT(encoded)
+	return frame, frame.UnmarshalVT(buffer.Bytes())
 }

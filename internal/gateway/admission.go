@@ -67,10 +67,10 @@ type admission struct {
 	admittedCount, refusedCount, retryDelay atomic.Int64
 }
 
-// permit is the share of the budgets that one request holds. shard and group may be nil.
+// permit is the share of the budgets that one request holds. Only node and session are never nil.
 type permit struct {
-	cost                        int64
-	node, session, shard, group *usage
+	cost                                  int64
+	node, session, shard, group, priority *usage
 }
 
 func (a *admission) newPermit(s *session, byteCount int) permit {
@@ -105,7 +105,7 @@ func (a *admission) findExhaustedScope(p permit, hasPriority bool) string {
 func (p permit) release() { p.addUsage(-p.cost) }
 
 func (p permit) addUsage(delta int64) {
-	for _, scope := range [...]*usage{p.node, p.session, p.shard, p.group} {
+	for _, scope := range [...]*usage{p.node, p.session, p.shard, p.group, p.priority} {
 		if scope != nil {
 			scope.Add(delta)
 		}

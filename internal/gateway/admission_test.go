@@ -90,6 +90,23 @@ func TestRevocationAndRefreshPassSaturatedNode(t *testing.T) {
 	})
 }
 
+func TestPipelinedAccountReadsCannotStarveOthers(t *testing.T) {
+	runWithGateway(t, smallLimits, func(t *testing.T, b *backend, g *Gateway) {
+		client := connectClient(t, g)
+		light := client.openSession("light")
+		b.holdReplies(servicepb.MethodDeviceRequest)
+		for range 8 {
+			heavy := client.openSession("heavy")
+			for range 200 {
+				heavy.sendRequest(&korvelv1.Request{Body: &korvelv1.Request_SyncAccount{SyncAccount: &korvelv1.SyncAccountRequest{}}})
+			}
+		}
+		synctest.Wait()
+		b.interceptReply.Store(nil)
+		light.expectCode(buildSend(testGroup, 1), codeSuccess)
+	})
+}
+
 func TestDefaultLimitsAdmitRefreshOfLargeAccount(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 		const groupCount = 3000

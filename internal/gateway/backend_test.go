@@ -28,7 +28,7 @@ type backend struct {
 	*shardtest.Cluster
 	publisher Publisher
 	leaseTerm time.Duration
-	// returnsMissedRecords makes a head comparison return records.
+	// returnsMissedRecords makes head comparisons and fetches return the groups' records.
 	returnsMissedRecords bool
 	// interceptPush, if set, decides whether and when a push is sent.
 	interceptPush atomic.Pointer[func(send func())]
@@ -179,7 +179,11 @@ func wrapWithLock[In, Out any](b *backend, serve func(In) Out) func(context.Cont
 
 func (b *backend) serveDevice(request *servicepb.DeviceRequest) *korvelv1.Response {
 	b.served = append(b.served, request)
-	if request.Request.GetFetch() != nil {
+	if fetch := request.Request.GetFetch(); fetch != nil && b.returnsMissedRecords {
+		group := b.groups[groupID(request.Request.GroupId)]
+		records := group.records[fetch.AfterSequence:min(fetch.AfterSequence+8, group.head, group.readable[request.Caller.User])]
+		return &korvelv1.Response{Body: &korvelv1.Response_Fetch{Fetch: &korvelv1.FetchResponse{Records: records}}}
+	} else if fetch != nil {
 		return buildLargeFetchResponse()
 	}
 	return &korvelv1.Response{Body: &korvelv1.Response_Send{Send: &korvelv1.SendResponse{Sequence: uint64(len(b.served))}}}

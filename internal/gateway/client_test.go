@@ -22,6 +22,8 @@ type testClient struct {
 	serveError    chan error
 	lastRequestID atomic.Uint64
 	isIsolated    atomic.Bool
+	// bytesPerSecond, unless zero, limits the speed of the link to the client.
+	bytesPerSecond, receivedBytes atomic.Int64
 	// readPermit is empty while the client does not read.
 	readPermit chan struct{}
 
@@ -82,6 +84,9 @@ func (c *testClient) WriteFrame(encoded []byte) error {
 		defer c.resumeReading()
 	case <-c.ctx.Done():
 		return io.EOF
+	}
+	if c.receivedBytes.Add(int64(len(encoded))); c.bytesPerSecond.Load() > 0 {
+		time.Sleep(time.Duration(len(encoded)) * time.Second / time.Duration(c.bytesPerSecond.Load()))
 	}
 	var frame korvelv1.ServerFrame
 	if err := frame.UnmarshalVT(encoded); err != nil {

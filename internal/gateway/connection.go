@@ -47,6 +47,7 @@ type connection struct {
 	serialNumber uint64
 	challenge    [32]byte
 	outbox       outbox
+	reads        readQueue
 	// unusedTimer ends a connection that opens no session.
 	unusedTimer *time.Timer
 	// sessions belongs to the goroutine that reads frames. An ended session stays until its ID is
@@ -62,7 +63,7 @@ func (g *Gateway) AcceptStream(stream Stream) {
 	}
 	c := &connection{gateway: g, stream: stream, serialNumber: g.serialNumber.Add(1), sessions: map[uint32]*session{}}
 	c.ctx, c.cancel = context.WithCancelCause(g.ctx)
-	c.outbox.connection = c
+	c.outbox.connection, c.reads.outbox, c.reads.responseBytes = c, &c.outbox, initialResponseBytes
 	c.unusedTimer = time.AfterFunc(authenticationTimeout, func() { c.cancel(errNoSession) })
 	cancelExpiry := context.AfterFunc(g.generation.Load(), func() {
 		time.AfterFunc(mathrand.N(connectionExpiryPeriod), func() { c.cancel(errHelloOutdated) })
@@ -125,7 +126,7 @@ func (c *connection) handleRequestField(field wireField) error {
 		return nil
 	}
 	// Even a refusal is output, so a client that does not read is not read either.
-	for c.outbox.exceedsBacklog(responseBacklogBytes) && shard.SleepContext(c.ctx, backlogPollInterval) {
+	for (c.outbox.exceedsBacklog(responseBacklogBytes) || c.reads.isFull(len(c.sessions))) && shard.SleepContext(c.ctx, backlogPollInterval) {
 	}
 	r, err := parseRequest(field.bytes)
 	if err != nil {
@@ -160,8 +161,11 @@ func (c *connection) handleRequest(r request) *korvelv1.Error {
 		return errSessionClosed
 	case r.kind.name == "subscribe":
 		return s.subscribe(r)
+	case r.kind.isRead && !s.isRefreshing():
+		s.submitRead(r)
+		return nil
 	}
-	return s.forwardRequest(r)
+	return s.forwardRequest(r, nil)
 }
 
 func (c *connection) closeSession(id uint32) {

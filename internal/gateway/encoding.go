@@ -135,8 +135,9 @@ func parseRequest(encoded []byte) (request, error) {
 
 // groupUpdate is a korvelv1.GroupUpdate without session IDs.
 type groupUpdate struct {
-	id   groupID
-	head uint64
+	id groupID
+	// The records are those in (after, head].
+	after, head uint64
 	// isUrgent marks commits and notifications. A device that lacks a commit loses its next epoch race.
 	isUrgent bool
 	encoded  []byte
@@ -145,5 +146,5 @@ type groupUpdate struct {
 func newGroupUpdate(id groupID, head uint64, records []*korvelv1.Record) groupUpdate {
 	update := korvelv1.GroupUpdate{GroupId: id[:], HeadSequence: head, Records: records}
 	isUrgent := len(update.Records) == 0 || records[0].Kind != korvelv1.Record_MESSAGE
-	return groupUpdate{id, head, isUrgent, encodeMessage(&update)}
+	return groupUpdate{id, head - uint64(len(records)), head, isUrgent, encodeMessage(&update)}
 }

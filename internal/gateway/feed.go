@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 )
@@ -18,10 +16,11 @@ const (
 	streamPollInterval = 500 * time.Millisecond
 	// maxBatchSize bounds the subscriptions, and separately the head comparisons, of one request.
 	maxBatchSize = 1024
-	// A request costs the leader a round of heartbeats, so the rate of those that are not full is limited.
-	maxRequestsPerSecond, maxRequestBurst = 25, 10
-	maxInboxBytes                         = 8 << 20
-	retryDelay                            = 50 * time.Millisecond
+	// A request costs the leader a round of heartbeats, so a busy node collects changes for this many
+	// periods of its pacer.
+	batchPeriodCount = 4
+	maxInboxBytes    = 8 << 20
+	retryDelay       = 50 * time.Millisecond
 )
 
 var (
@@ -62,7 +61,6 @@ type feed struct {
 }
 
 func (f *feed) run(ctx context.Context) {
-	limiter := rate.NewLimiter(maxRequestsPerSecond, maxRequestBurst)
 	for ctx.Err() == nil {
 		f.mutex.Lock()
 		isIdle, isOpen := f.table.isIdle(), f.streamID != 0
@@ -73,7 +71,7 @@ func (f *feed) run(ctx context.Context) {
 		case !isOpen:
 			f.openStream(ctx)
 		default:
-			f.sendBatch(ctx, limiter)
+			f.sendBatch(ctx)
 		}
 	}
 }
@@ -93,7 +91,7 @@ func (f *feed) openStream(ctx context.Context) {
 	f.mutex.Unlock()
 }
 
-func (f *feed) sendBatch(ctx context.Context, limiter *rate.Limiter) {
+func (f *feed) sendBatch(ctx context.Context) {
 	f.mutex.Lock()
 	f.requestNumber++
 	request := &servicepb.StreamRequest{
@@ -113,7 +111,7 @@ func (f *feed) sendBatch(ctx context.Context, limiter *rate.Limiter) {
 	f.mutex.Unlock()
 	if err == nil {
 		if len(request.Subscribe.Topics) < maxBatchSize {
-			shard.SleepContext(ctx, limiter.Reserve().Delay())
+			shard.SleepContext(ctx, batchPeriodCount*f.gateway.pacer.GetPeriod())
 		}
 		f.wake.wait(ctx, time.After(streamPollInterval))
 	} else if !errors.Is(err, errStreamClosed) {

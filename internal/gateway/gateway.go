@@ -4,7 +4,7 @@
 // Push has two levels. A Publisher on each shard's leader sends an event once to every subscribed
 // gateway. The gateway's feed for that shard encodes it once and queues it on each connection.
 //
-// Locks are taken in the order feed, session, lease, outbox.
+// Locks are taken in the order feed, session, lease, outbox, read queue.
 package gateway
 
 import (

@@ -257,21 +257,21 @@ func (t *groupTable) fanOut(sessions []*session, id groupID, head uint64, record
 		return
 	}
 	t.gateway.metrics.deliveries.Add(float64(len(sessions)))
-	t.gateway.pushDelay.pushCount.Add(int64(len(sessions)))
-	update := newGroupUpdate(id, head, records)
-	for len(sessions) > 0 {
+	update, pushCount := newGroupUpdate(id, head, records), int64(0)
+	for ; len(sessions) > 0; pushCount++ {
 		connection, count := sessions[0].connection, 1
 		for count < len(sessions) && sessions[count].connection == connection {
 			count++
 		}
 		// Sessions that share a connection share one copy, where each would fetch its own.
-		if len(update.encoded) <= maxPushedRecordBytes && (count > 1 || !isOwnRefresh(sessions[0], records)) || count > 1 && connection.outbox.hasSpaceForLargePush(len(update.encoded)) {
+		if count > 1 || len(update.encoded) <= maxPushedRecordBytes && !isOwnRefresh(sessions[0], records) {
 			connection.outbox.pushGroupUpdate(update, sessions[:count], now)
 		} else {
 			connection.outbox.pushGroupUpdate(newGroupUpdate(id, head, nil), sessions[:count], now)
 		}
 		sessions = sessions[count:]
 	}
+	t.gateway.pushDelay.pushCount.Add(pushCount)
 }
 
 // isOwnRefresh reports that records start with a commit by the user of s during a revocation. Its

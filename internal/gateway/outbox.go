@@ -38,15 +38,10 @@ type outbox struct {
 	isClosed   bool
 	// flushTime is when the flusher starts a writer, or 0.
 	flushTime time.Duration
-	// The notifications for a slow reader, or for sessions without a valid lease.
-	deferredGroups   map[deferredGroup]uint64
+	// The pushes for a slow reader, or for sessions without a valid lease.
+	deferredGroups   map[groupID]*deferredGroup
 	deferredAccounts map[*session][]byte
 	nextDeferredTime time.Duration
-}
-
-type deferredGroup struct {
-	session *session
-	id      groupID
 }
 
 // exceedsBacklog reports whether more than limit bytes are queued.
@@ -55,9 +50,10 @@ func (o *outbox) exceedsBacklog(limit int64) bool {
 	return byteCount > limit || byteCount > limit/backlogDivisor && gateway.outputBytes.Load() > gateway.limits.MaxOutputBytes
 }
 
-func (o *outbox) hasSpaceForLargePush(byteCount int) bool {
+func (o *outbox) hasSpaceForPush(byteCount int) bool {
 	gateway := o.connection.gateway
-	return byteCount <= pushBacklogBytes && gateway.outputBytes.Load() < gateway.limits.MaxOutputBytes/2
+	return !o.exceedsBacklog(pushBacklogBytes) &&
+		(byteCount <= maxPushedRecordBytes || byteCount <= pushBacklogBytes && gateway.outputBytes.Load() < gateway.limits.MaxOutputBytes/2)
 }
 
 func (o *outbox) sendResponse(id uint64, response []byte) {
@@ -118,19 +114,16 @@ func (o *outbox) addBytes(count int) {
 // pushGroupUpdate queues update for those of sessions that may be served at now (P6).
 func (o *outbox) pushGroupUpdate(update groupUpdate, sessions []*session, now time.Duration) {
 	var buffer [64]byte
-	sessionIDs, isSlow := buffer[:0], o.exceedsBacklog(pushBacklogBytes)
+	sessionIDs, hasSpace := buffer[:0], o.hasSpaceForPush(len(update.encoded))
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	deferred := o.deferredGroups[update.id]
 	for _, s := range sessions {
-		if !isSlow && s.isServable(now) {
-			sessionIDs = appendVarintField(sessionIDs, fieldGroupSessionIDs, uint64(s.id))
-			continue
+		if hasSpace && s.isServable(now) && !deferred.includesSession(s) {
+			sessionIDs = appendSessionID(sessionIDs, s)
+		} else {
+			o.deferUpdate(update, s)
 		}
-		if o.deferredGroups == nil {
-			o.deferredGroups = map[deferredGroup]uint64{}
-		}
-		key := deferredGroup{s, update.id}
-		o.deferredGroups[key] = max(o.deferredGroups[key], update.head)
 	}
 	if len(sessionIDs) > 0 {
 		o.appendField(fieldGroupUpdates, update.encoded, sessionIDs)
@@ -169,7 +162,7 @@ func (o *outbox) appendAccountUpdate(s *session, encoded []byte) {
 	o.appendField(fieldAccountUpdates, encoded, appendVarintField(nil, fieldAccountSessionIDs, uint64(s.id)))
 }
 
-// appendDeferred queues the deferred notifications whose sessions may be served again.
+// appendDeferred resumes the deferred pushes whose sessions may be served again.
 func (o *outbox) appendDeferred(now time.Duration) {
 	for s, encoded := range o.deferredAccounts {
 		if s.isServable(now) {
@@ -178,15 +171,10 @@ func (o *outbox) appendDeferred(now time.Duration) {
 			delete(o.deferredAccounts, s)
 		}
 	}
-	for key, head := range o.deferredGroups {
-		if key.session.isServable(now) {
-			sessionID := appendVarintField(nil, fieldGroupSessionIDs, uint64(key.session.id))
-			o.appendField(fieldGroupUpdates, newGroupUpdate(key.id, head, nil).encoded, sessionID)
-			o.connection.gateway.metrics.deferredPushes.Inc()
-		} else if !key.session.isEnded() {
-			continue
+	for id, deferred := range o.deferredGroups {
+		if !deferred.isFetching {
+			o.resumeGroup(id, deferred, now)
 		}
-		delete(o.deferredGroups, key)
 	}
 	if len(o.deferredGroups) == 0 {
 		o.deferredGroups = nil
@@ -236,7 +224,7 @@ func (o *outbox) takeFrame() (frame []byte) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	hasDeferred := len(o.deferredGroups)+len(o.deferredAccounts) > 0 && !o.isClosed
-	if hasDeferred && len(o.fullFrames) == 0 && readClock() >= o.nextDeferredTime {
+	if hasDeferred && !o.exceedsBacklog(pushBacklogBytes) && readClock() >= o.nextDeferredTime {
 		o.nextDeferredTime = readClock() + retryDelay
 		o.appendDeferred(readClock())
 	}

@@ -43,6 +43,8 @@ type requestKind struct {
 	outlivesSession bool
 	// isChunked marks a response whose large fields other devices read too.
 	isChunked bool
+	// isRead marks a small request for a response of any size.
+	isRead bool
 	// waitsInShard marks a long poll.
 	waitsInShard bool
 }
@@ -72,10 +74,10 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "commit", destination: destinationGroup, isChunked: true, maxBytes: largeRequestBytes},
 	{name: "create_group", destination: destinationGroup},
 	{name: "propose_update", destination: destinationGroup, isChunked: true},
-	{name: "fetch", destination: destinationGroup, isChunked: true},
-	{name: "get_join", destination: destinationGroup, isChunked: true},
-	{name: "get_tree", destination: destinationGroup, isChunked: true},
-	{name: "get_group_info", destination: destinationGroup, isChunked: true},
+	{name: "fetch", destination: destinationGroup, isChunked: true, isRead: true},
+	{name: "get_join", destination: destinationGroup, isChunked: true, isRead: true},
+	{name: "get_tree", destination: destinationGroup, isChunked: true, isRead: true},
+	{name: "get_group_info", destination: destinationGroup, isChunked: true, isRead: true},
 	{name: "leave", destination: destinationGroup},
 	{name: "cancel_rejoin", destination: destinationGroup},
 })

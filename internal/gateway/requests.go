@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"hash/maphash"
 	"math"
 	"sync/atomic"
@@ -25,6 +26,7 @@ type forwardedCall struct {
 	shardID shard.ID
 	permit  permit
 	encoded []byte
+	finish  func(responseBytes int)
 	window  *window
 	// isServed means that the shard replied with something other than an error.
 	isServed  bool
@@ -33,7 +35,25 @@ type forwardedCall struct {
 	arrivalTime, dispatchTime time.Duration
 }
 
-func (s *session) forwardRequest(r request) *korvelv1.Error {
+// submitRead forwards r once its connection has capacity for the response.
+func (s *session) submitRead(r request) {
+	if finish := s.connection.reads.tryStart(); finish != nil {
+		s.forwardRead(r, finish)
+		return
+	}
+	copied, _ := parseRequest(bytes.Clone(r.encoded)) // releases the frame
+	s.connection.reads.enqueueRead(len(r.encoded)+queuedReadOverheadBytes, func(finish func(int)) { s.forwardRead(copied, finish) })
+}
+
+func (s *session) forwardRead(r request, finish func(responseBytes int)) {
+	if refusal := s.forwardRequest(r, finish); refusal != nil {
+		s.connection.outbox.sendError(r.id, refusal)
+		finish(0)
+	}
+}
+
+// forwardRequest calls finish, unless it is nil or r is refused, after the response is queued.
+func (s *session) forwardRequest(r request, finish func(responseBytes int)) *korvelv1.Error {
 	g := s.connection.gateway
 	shardID, refusal := s.locateShard(r)
 	if refusal != nil {
@@ -44,7 +64,10 @@ func (s *session) forwardRequest(r request) *korvelv1.Error {
 	if r.kind.name == "send" {
 		w = g.shardWindows[shardID].send
 	}
-	hasPriority := r.kind.hasPriority || r.kind.name != "send" && s.isRefreshing()
+	if r.kind.hasPriority {
+		permit.priority = &s.priorityUsage
+	}
+	hasPriority := r.kind.hasPriority && s.priorityUsage.Load() < fairShareBytes || r.kind.name != "send" && s.isRefreshing()
 	switch {
 	case hasPriority:
 	case r.kind.waitsInShard:
@@ -59,7 +82,7 @@ func (s *session) forwardRequest(r request) *korvelv1.Error {
 	}
 	// Copying the request releases its frame. The caller is appended once it is authenticated.
 	encoded := appendMessageField(make([]byte, 0, len(r.encoded)+len(s.user)+64), fieldDeviceRequest, r.encoded, nil)
-	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, permit: permit, encoded: encoded, arrivalTime: readClock()}
+	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, permit: permit, encoded: encoded, finish: finish, arrivalTime: readClock()}
 	if call.groupMask = math.MaxUint64; r.kind.name == "commit" {
 		call.groupMask = 1 << (maphash.Bytes(g.admission.seed, r.groupID) % 64)
 	}
@@ -116,24 +139,10 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 	// The gateway's context keeps the permit until the shard answers, even if the client disconnects.
 	g := s.connection.gateway
 	if c.kind.isChunked {
-		c.sendChunkedRequest(servicepb.MethodChunkedRequest, payload)
+		g.callChunked(c.shardID, servicepb.MethodChunkedRequest, payload, c.handleReply)
 	} else {
 		g.router.CallAsync(g.ctx, c.shardID, servicepb.MethodDeviceRequest, payload, c.handleReply)
 	}
-}
-
-func (c *forwardedCall) sendChunkedRequest(method shard.Method, payload []byte) {
-	g := c.session.connection.gateway
-	g.router.CallAsync(g.ctx, c.shardID, method, payload, func(reply []byte, err error) {
-		switch response, isComplete := g.chunks.joinChunks(reply); {
-		case method == servicepb.MethodChunkedRetry && (err != nil || !isComplete):
-			c.withholdResponse(korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "a part of it could not be read from shard %s", c.shardID))
-		case err != nil || isComplete:
-			c.handleReply(response, err)
-		default:
-			c.sendChunkedRequest(servicepb.MethodChunkedRetry, payload)
-		}
-	})
 }
 
 func (c *forwardedCall) handleReply(response []byte, err error) {
@@ -181,7 +190,9 @@ func (c *forwardedCall) respond(response []byte) {
 	}
 	connection.gateway.metrics.requestDurations[c.kind].Observe((now - c.arrivalTime).Seconds())
 	connection.outbox.sendResponse(c.id, response)
-	c.permit.release()
+	if c.permit.release(); c.finish != nil {
+		c.finish(len(response))
+	}
 }
 
 // subscribeCall is a SubscribeRequest whose groups are being verified.

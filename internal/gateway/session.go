@@ -33,6 +33,8 @@ type session struct {
 	priorityExpiry    atomic.Int64 // in readClock time; 0 if no revocation is pending
 	subscriptionCount atomic.Int32 // includes queued subscriptions
 	usage             usage
+	// priorityUsage is the part of usage whose kinds have priority.
+	priorityUsage usage
 
 	mutex   sync.Mutex
 	waiters []func(*korvelv1.Error) // pipelined behind the authentication

@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"time"
+
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const catchUpFetchBytes = 256 << 10
+
+// deferredGroup holds what the sessions of one connection were not pushed of one group, because the
+// client read slowly or a lease had expired. A single session gets a notification and fetches. For
+// several, the gateway fetches and pushes one copy, so a slow connection never costs more bytes than
+// its pushes would have. See journal/overload.md. The outbox's mutex guards it.
+type deferredGroup struct {
+	ranges     map[*session]missedRange
+	isFetching bool
+}
+
+// missedRange says that a session may be pushed the records in (after, last], and must learn of head.
+type missedRange struct{ after, last, head uint64 }
+
+// includesSession reports whether a push to s would overtake a deferred one. d may be nil.
+func (d *deferredGroup) includesSession(s *session) bool {
+	return d != nil && d.ranges[s].head != 0
+}
+
+func (o *outbox) deferUpdate(update groupUpdate, s *session) {
+	if o.deferredGroups == nil {
+		o.deferredGroups = map[groupID]*deferredGroup{}
+	}
+	if o.deferredGroups[update.id] == nil {
+		o.deferredGroups[update.id] = &deferredGroup{ranges: map[*session]missedRange{}}
+	}
+	ranges := o.deferredGroups[update.id].ranges
+	missed := ranges[s]
+	if missed.head == 0 {
+		missed.after, missed.last = update.after, update.after
+	}
+	if missed.last == update.after {
+		missed.last = update.head
+	}
+	missed.head = max(missed.head, update.head)
+	ranges[s] = missed
+}
+
+// selectFetcher returns the servable session that is furthest behind, or nil if fewer than two
+// sessions lack records.
+func (d *deferredGroup) selectFetcher(now time.Duration) (fetcher *session) {
+	count := 0
+	for s, missed := range d.ranges {
+		if missed.after < missed.last && s.isServable(now) {
+			if count++; fetcher == nil || missed.after < d.ranges[fetcher].after {
+				fetcher = s
+			}
+		}
+	}
+	if count < 2 {
+		return nil
+	}
+	return fetcher
+}
+
+// resumeGroup queues the next fetch of d, or else notifies those of its sessions that are servable.
+func (o *outbox) resumeGroup(id groupID, d *deferredGroup, now time.Duration) {
+	if d.isFetching = d.selectFetcher(now) != nil; d.isFetching {
+		o.connection.reads.enqueueRead(0, func(finish func(int)) { o.fetchDeferred(id, d, finish) })
+		return
+	}
+	for s, missed := range d.ranges {
+		if s.isServable(now) {
+			o.appendField(fieldGroupUpdates, newGroupUpdate(id, missed.head, nil).encoded, appendSessionID(nil, s))
+			o.connection.gateway.metrics.deferredPushes.Inc()
+		} else if !s.isEnded() {
+			continue
+		}
+		delete(d.ranges, s)
+	}
+	if len(d.ranges) == 0 {
+		delete(o.deferredGroups, id)
+	}
+}
+
+func (o *outbox) fetchDeferred(id groupID, d *deferredGroup, finish func(responseBytes int)) {
+	o.mutex.Lock()
+	fetcher := d.selectFetcher(readClock())
+	fetch := &korvelv1.FetchRequest{AfterSequence: d.ranges[fetcher].after, MaxBytes: catchUpFetchBytes}
+	d.isFetching = fetcher != nil
+	o.mutex.Unlock()
+	if fetcher == nil {
+		finish(0)
+		return
+	}
+	g := o.connection.gateway
+	request := &servicepb.DeviceRequest{Caller: fetcher.buildCaller(), Request: &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Fetch{Fetch: fetch}}}
+	g.callChunked(servicepb.LocateGroup(g.layout, id[:]), servicepb.MethodChunkedRequest, encodeMessage(request), func(encoded []byte, err error) {
+		defer finish(len(encoded))
+		var response korvelv1.Response
+		isAnswered := err == nil && response.UnmarshalVT(encoded) == nil && !response.GetError().GetCode().IsRetryable()
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		if d.isFetching = false; isAnswered { // otherwise appendDeferred tries again
+			o.appendFetched(id, d, fetcher, response.GetFetch().GetRecords())
+		}
+	})
+}
+
+func (o *outbox) appendFetched(id groupID, d *deferredGroup, fetcher *session, records []*korvelv1.Record) {
+	now := readClock()
+	if missed := d.ranges[fetcher]; len(records) == 0 || records[0].Sequence != missed.after+1 {
+		d.ranges[fetcher] = missedRange{head: missed.head} // the records have expired
+	}
+	for _, record := range records {
+		o.appendMissedRecord(id, d, record, now)
+	}
+	o.resumeGroup(id, d, now)
+	o.startWriter()
+}
+
+// appendMissedRecord queues record for the sessions that lack it next and may be served (P6).
+func (o *outbox) appendMissedRecord(id groupID, d *deferredGroup, record *korvelv1.Record, now time.Duration) {
+	var sessionIDs []byte
+	for s, missed := range d.ranges {
+		if missed.after++; missed.after != record.Sequence || missed.after > missed.last || !s.isServable(now) {
+			continue
+		}
+		if sessionIDs, d.ranges[s] = appendSessionID(sessionIDs, s), missed; missed.after == missed.head {
+			delete(d.ranges, s)
+		}
+	}
+	if len(sessionIDs) > 0 {
+		o.appendField(fieldGroupUpdates, newGroupUpdate(id, record.Sequence, []*korvelv1.Record{record}).encoded, sessionIDs)
+	}
+}
+
+func appendSessionID(sessionIDs []byte, s *session) []byte {
+	return appendVarintField(sessionIDs, fieldGroupSessionIDs, uint64(s.id))
+}

@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const slowLinkBytesPerSecond = 4 << 20
+
+// Records are appended at eight times the speed of a link that twenty sessions share.
+func TestSlowSharedConnectionReceivesEachRecordOnce(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		const lastSequence, removalSequence, recordBytes = 600, 400, 32 << 10
+		b.returnsMissedRecords = true
+		var users []string
+		for index := range 20 {
+			users = append(users, fmt.Sprint("user", index))
+		}
+		b.appendRecord(testGroup, nil, users, nil)
+		sessions := openSessions(t, g, len(users))
+		for _, s := range sessions {
+			s.expectCode(buildSubscribe(testGroup), codeSuccess)
+		}
+		removed, stolen := sessions[0], sessions[1]
+		stolen.bytesPerSecond.Store(slowLinkBytesPerSecond)
+		var sequences []uint64
+		for sequence := 2; sequence <= lastSequence; sequence++ {
+			removedUsers := map[int][]string{removalSequence: {removed.user}}[sequence]
+			sequences = append(sequences, b.appendRecord(testGroup, make([]byte, recordBytes), nil, removedUsers))
+			if time.Sleep(time.Millisecond); g.outputBytes.Load() > pushBacklogBytes+2*recordBytes {
+				t.Fatalf("%d bytes are queued", g.outputBytes.Load())
+			}
+		}
+		b.revokeDevice(stolen.user, stolen.getPublicKey())
+		time.Sleep(5 * time.Second)
+		removed.expectPushes(removalSequence, sequences[:removalSequence-1]...)
+		for _, s := range sessions[2:] {
+			s.expectPushes(lastSequence, sequences...)
+		}
+		if slices.Contains(stolen.getPushes().sequences, removalSequence) {
+			t.Error("a deferred record was pushed to a revoked device")
+		}
+		if byteCount := stolen.receivedBytes.Load(); byteCount > lastSequence*recordBytes*102/100 {
+			t.Errorf("the link carried %d bytes for %d records of %d bytes", byteCount, lastSequence, recordBytes)
+		}
+	})
+}
+
+func TestReadsOnSlowLinkWaitAndDelayNoMessage(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		sessions := openSessions(t, g, 5)
+		sessions[0].bytesPerSecond.Store(slowLinkBytesPerSecond)
+		var ids []uint64
+		for index := range 150 {
+			ids = append(ids, sessions[index%len(sessions)].sendRequest(buildFetch(testGroup)))
+		}
+		if sessions[0].expectCode(buildSend(testGroup, 1), codeSuccess); len(b.listServed()) > len(ids)/3 {
+			t.Errorf("the message was acknowledged after %d reads", len(b.listServed()))
+		}
+		for _, id := range ids {
+			sessions[0].expectResponseCode(id, codeSuccess)
+		}
+	})
+}
+
+func TestUnansweredReadsDoNotBlockOthers(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		s := connectClient(t, g).openSession("kofi")
+		b.holdReplies(servicepb.MethodDeviceRequest)
+		for range readBacklogBytes/initialResponseBytes + 1 {
+			s.sendRequest(&korvelv1.Request{GroupId: testGroup[:], Body: &korvelv1.Request_GetTree{GetTree: &korvelv1.GetTreeRequest{}}})
+		}
+		time.Sleep(time.Millisecond)
+		b.interceptReply.Store(nil)
+		s.expectCode(buildFetch(buildGroupID(2)), codeSuccess)
+	})
+}
