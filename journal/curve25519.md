@@ -44,7 +44,7 @@ curve code. Same loaded Zen 4 and method, through package `ciphersuite`:
 | Sign | 31-43 | 17-23 | 13-16 |
 
 Four AVX2 ladders take about as long as two of CIRCL's, so one or two points, and therefore every
-decryption, stay with CIRCL. Verification stays with the standard library. ARM processors, and so
+decryption, stay with CIRCL. Verification at first stayed with the standard library. ARM processors, and so
 phones, use the fallback for everything; they were not measured.
 
 ## Design
@@ -74,6 +74,34 @@ encryption costs 13-14 µs for each recipient on one core. That recipient's 82 b
 | CIRCL's Ed25519 as the fallback | No faster than the standard library. |
 | edwards25519 for fallback public keys | About 3 µs faster than CIRCL, 5% of an encryption. The fallback stays one library call. |
 | safegcd inversion | Its 590 division steps alone measure 1.9 µs, against 4.5-5.8 µs for the whole exponentiation. That is at most 10% of a small commit, for more constant-time code to review. Not built. |
-| One inversion across several vectors | By calculation 9% of a batch of 64. A zero in one lane would corrupt that lane in the other vectors. Not built. |
 | Signed 5-bit windows in the table | By calculation 52 additions instead of 64, 0.3 µs for each key. Not built. |
 | Batch verification | It accepts different signatures than single verification unless both use the cofactor, and a node and a device that disagree would split a group. Not built. |
+| Tables for frequently used verification keys | By calculation 12 µs instead of 27, which is 0.13 core-seconds of a cluster in a revocation of 3,000 groups. Not built. |
+
+## Second version of the AVX2 kernels
+
+The first kernels split each 51-bit limb before a product, joined it afterwards and carried every sum.
+The second keeps ten halves in memory and carries only products: by count, 2,050 vector operations for a
+ladder step instead of 2,520. Microseconds with AVX2 on the loaded Zen 4. Other work caused differences of up
+to 2x between runs, so these are the minima of 5 or 15 alternating runs.
+
+| Version | Encrypt to 64 | Derive 8 key pairs | Verify |
+|---|---|---|---|
+| First kernels | 2,277 | 65 | |
+| One scalar inversion for a whole batch, and the HMAC of [hpke.md](hpke.md) | 1,859 | 54 | 68 |
+| Ten halves in memory; verification on packed points | 2,029 | 57 | 52 |
+| Also: vectors aligned to cache lines | 1,605 | 47 | 48 |
+
+The new kernels were at first slower than the old ones. They read operands directly from Go's
+stack, which is aligned to 8 bytes, where the old ones had copied them to an aligned frame. The shared
+inversion had been rejected because one zero would corrupt the batch; a constant-time selection solves that. With IFMA
+it and the HMAC took 64 encryptions from 795 to 700 µs.
+
+Over the headline's group sizes with AVX2, three alternating runs, creating a commit took 995-1,095 µs
+before and 813-887 after, and processing one 361-399 before and 298-322 after.
+
+A whole refresh of one such group (load from a snapshot, commit, GroupInfo, state and delta) takes
+0.53 ms with IFMA and 1.02 ms with AVX2, one run each, and uploads a commit of 3.0 KB. Curve
+arithmetic is 67% and 84% of those profiles. For 3,000 groups on four cores that is 0.4 s and 0.8 s, against 1.4 s
+of upload at 50 Mbit/s. Batching across groups would only fill the last vector of each commit, by estimate
+under 10% of the CPU time, and was not built.

@@ -22,9 +22,16 @@ vectorised curve code of [curve25519.md](curve25519.md) switched off.
 Our HPKE is only about 15% faster than CIRCL's by itself. It stays because its batch entry point is
 what lets eight recipients share one ladder. Tests exchange ciphertexts with CIRCL in all seven suites.
 
+## HMAC of a short input
+
+Four SHA-256 compressions take 180 ns, and the HMAC took 316-324 ns. Padding the input on the stack, hashing
+it in one call and reading the digest from the encoded hash state takes 232-235 ns (two runs each).
+Restoring a key's two hashed pad blocks costs 70-73 ns for each compression, so by calculation it gains 5% when a key
+is used twice, the usual case. That was not built.
+
 ## Not built: one ephemeral key for a whole path
 
 It would remove 2.3 of 13 µs for each recipient, and a transport could then send the key once: 50
 bytes for each recipient instead of 82, where upload is the limit of a large refresh. Receivers
-would not notice. But RFC 9180 requires a fresh ephemeral key for each encapsulation, so the
+would not notice. But RFC 9180 ("KEM Key Reuse") forbids reusing the randomness of an encapsulation, and the
 product would no longer be covered by the analysis of the standard.

@@ -2,8 +2,11 @@ package mls
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/mls/ciphersuite"
 )
@@ -167,4 +170,60 @@ func BenchmarkApplicationMessage(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkMembersOfOneProcess runs epochs of one commit and some messages in a group
+// whose members share a Cache. It reports the costs of one member.
+func BenchmarkMembersOfOneProcess(b *testing.B) {
+	const memberCount = 200
+	for _, messageCount := range []int{0, 1, 20} {
+		b.Run(fmt.Sprintf("messages=%d", messageCount), func(b *testing.B) {
+			config, random := newTestConfig(), rand.New(rand.NewPCG(1, 1))
+			config.Cache, config.MaxPastEpochs = NewCache(64), 3
+			members := newTestGroup(b, ciphersuite.Default(), config, memberCount).members
+			var commitTime, decryptTime time.Duration
+			for b.Loop() {
+				result := requireValue(members[random.IntN(memberCount)].Commit(CommitOptions{}))
+				commitTime += advanceMembers(b, members, result.Group, func(member *Group) (*Group, *CommitSummary, error) {
+					return member.ProcessCommit(result.Message, ProcessOptions{})
+				})
+				for range messageCount {
+					sender, encrypted, err := members[random.IntN(memberCount)].Encrypt(make([]byte, 400), nil, EncryptOptions{})
+					requireNoError(b, err)
+					decryptTime += advanceMembers(b, members, sender, func(member *Group) (*Group, *Decrypted, error) { return member.Decrypt(encrypted.Message) })
+				}
+			}
+			receiptCount := float64(b.N * (memberCount - 1))
+			b.ReportMetric(float64(commitTime)/receiptCount, "ns/commit")
+			b.ReportMetric(float64(decryptTime)/receiptCount/float64(max(messageCount, 1)), "ns/message")
+			heapSize := measureLiveHeap()
+			clear(members[1:])
+			b.ReportMetric((heapSize-measureLiveHeap())/(memberCount-1), "heap-B/member")
+			runtime.KeepAlive(members)
+		})
+	}
+}
+
+// advanceMembers stores sender and the result of receive for each other member, and returns the elapsed time.
+func advanceMembers[T any](b *testing.B, members []*Group, sender *Group, receive func(*Group) (*Group, T, error)) time.Duration {
+	start := time.Now()
+	for i, member := range members {
+		var err error
+		if members[i] = sender; member.OwnIndex() != sender.OwnIndex() {
+			members[i], _, err = receive(member)
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	return time.Since(start)
+}
+
+func measureLiveHeap() float64 {
+	// The second collection empties each sync.Pool.
+	runtime.GC()
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
 }

@@ -29,9 +29,9 @@ type Cache struct {
 	leaves     *memoTable[[]byte]
 }
 
-// commitEntryWeight is the size of a cached commit relative to the other entries.
-// It retains its message and a superseded tree, and is needed only until the group's
-// members have processed it.
+// commitEntryWeight is the size of a cached commit or GroupInfo relative to the other
+// entries. It retains a superseded tree, and is needed only until the group's members
+// have processed it.
 const commitEntryWeight = 16
 
 // NewCache returns a cache that keeps about maxEntries trees, as many signatures

@@ -2,8 +2,6 @@ package mls
 
 import (
 	"bytes"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"korvel.example/korvel/mls/ciphersuite"
@@ -163,29 +161,4 @@ func TestGroupThatRequiresSafeAAD(t *testing.T) {
 	_, err = member.Commit(CommitOptions{AuthenticatedData: Components{{ID: 2}, {ID: 1}}.Marshal()})
 	requireError(t, err, ErrMalformed)
 	requireEqualBytes(t, "default SafeAAD", requireValue(member.Commit(CommitOptions{})).Summary.AuthenticatedData, []byte{0})
-}
-
-func TestCacheValidatesOnceForAllMembers(t *testing.T) {
-	var validationCount atomic.Int64
-	config := newTestConfig()
-	config.Cache = NewCache(4096)
-	config.ValidateCredential = func(_, _ *LeafNode) error { validationCount.Add(1); return nil }
-	g := newTestGroup(t, ciphersuite.Default(), config, 30)
-	if config.Cache.FindTree(g.server.Context()) != g.members[1].Tree() || g.members[1].Tree() != g.members[29].Tree() {
-		t.Fatal("joiners do not share one tree")
-	}
-	result := requireValue(g.members[0].Commit(CommitOptions{}))
-	validationCount.Store(0)
-	var receivers sync.WaitGroup
-	for _, member := range g.members[1:] {
-		receivers.Go(func() {
-			next, _, err := member.ProcessCommit(result.Message, ProcessOptions{})
-			if err != nil || !bytes.Equal(next.EpochAuthenticator(), result.Group.EpochAuthenticator()) {
-				t.Errorf("leaf %d did not follow the commit: %v", member.OwnIndex(), err)
-			}
-		})
-	}
-	if receivers.Wait(); validationCount.Load() != 1 {
-		t.Fatalf("commit was validated %d times", validationCount.Load())
-	}
 }

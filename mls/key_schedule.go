@@ -29,8 +29,8 @@ var secretLabels = [secretKindCount]string{
 const externalInitLabel = "MLS 1.0 external init secret"
 
 // keySchedule holds the secrets of one epoch. Until a message key or an exported
-// secret is consumed, which in most epochs never happens, it holds only the epoch
-// secret. expand then deletes that secret, as RFC 9420 section 9.2 requires.
+// secret is consumed, it holds only the epoch secret. expand then deletes that
+// secret, as RFC 9420 section 9.2 requires.
 type keySchedule struct {
 	// secrets is the epoch secret while the trees are nil, and afterwards the
 	// concatenation of the derived secrets in order of secretKind.

@@ -11,8 +11,8 @@ import (
 
 // secretTree is an immutable secret tree (RFC 9420 section 9), or a subtree of one.
 // It holds only unconsumed secrets, in their stored encoding: a process has one
-// tree for each group and retained epoch, and linked nodes would take three times
-// the memory. See journal/mls-memory.md.
+// tree for each group and retained epoch, and linked nodes would take two to three
+// times the memory. See journal/mls-memory.md.
 type secretTree struct {
 	encoding []byte
 	// children replaces an encoding that has outgrown maxSecretPageSize.

@@ -153,3 +153,14 @@ func TestCollidingMessagesHaveDistinctGuardsAndEqualGenerationIDs(t *testing.T) 
 		t.Fatalf("receiving a sibling's message did not advance the sending ratchet; error %v", err)
 	}
 }
+
+// BenchmarkJoin uses a last-resort KeyPackage, and a cache that has the tree.
+func BenchmarkJoin(b *testing.B) {
+	laptop, _, _ := createSiblings(b)
+	laptop.keyring.config = &mls.Config{Identity: testConfig.Identity, Cache: mls.NewCache(64)}
+	batch := mustSucceed(laptop.keyring.CreateKeyPackages(laptop.reserveGeneration(), KeyPackageOptions{LastResort: true}))
+	welcome := inviteToPeerGroup(batch.KeyPackages[0]).Welcome
+	for b.Loop() {
+		laptop.acceptWelcome(welcome)
+	}
+}
