@@ -111,6 +111,7 @@ type Shared struct {
 	downloadMutexes              [downloadMutexCount]contextMutex
 	// parsedCommits is a direct-mapped cache. It is empty without an mls cache.
 	parsedCommits []atomic.Pointer[parsedCommit]
+	commits       atomic.Pointer[sharedCommits]
 
 	mutex      sync.Mutex
 	issuerKeys []ed25519.PublicKey
@@ -130,6 +131,16 @@ func NewShared(cacheEntries int) *Shared {
 		s.parsedCommits = make([]atomic.Pointer[parsedCommit], parsedCommitCount)
 	}
 	return s
+}
+
+// CountQueuedJobs returns the number of computations that wait for a CPU slot.
+func (s *Shared) CountQueuedJobs() (count int) {
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	for _, queue := range s.limiter.jobs {
+		count += len(queue)
+	}
+	return count
 }
 
 type parsedCommit struct {

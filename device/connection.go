@@ -167,6 +167,10 @@ func (d *Device) handleGroupUpdate(update *korvelv1.GroupUpdate) {
 	}
 	if g := d.findGroup(GroupID(update.GroupId)); g != nil {
 		g.enqueue(update.HeadSequence, update.Records, maxPushedRecords)
+		if g.shareCommits(update.Records) {
+			// The devices that the commit adds need its tree now, not after the backlog of handshakes.
+			d.scheduleTask(&g.followTask, g.followLog)
+		}
 		g.schedule()
 	}
 }

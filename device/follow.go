@@ -30,7 +30,7 @@ func (g *group) followLog(ctx context.Context) (err error) {
 				if !g.getView().needsRecords() || len(g.getApplicableRecords()) > 0 {
 					return nil
 				}
-				return g.fetchRecords(ctx, fetchBytes)
+				return g.obtainRecords(ctx, fetchBytes)
 			})
 			fetchBytes = min(2*fetchBytes, foregroundFetchBytes/4)
 		case view.needsJoin():
@@ -144,6 +144,7 @@ func (g *group) fetchRecords(ctx context.Context, maxBytes uint32) error {
 			return err
 		}
 	}
+	g.shareCommits(records)
 	g.enqueue(fetched.GetHeadSequence(), records, math.MaxInt)
 	if len(records) == 0 && !isRefused && lastMissing < view.head {
 		return fmt.Errorf("%w: head of group %s is %d, but sequence %d exists", errInvalidResponse, g.id, lastMissing, view.head)

@@ -63,6 +63,7 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&f.WorkerIndex, "worker-index", 0, "this worker's index, from 0")
 	flags.IntVar(&f.Workers.Count, "worker-count", 1, "number of workers")
 	flags.IntVar(&f.Workers.SiblingCount, "sibling-worker-count", 0, "reserve this many of the first workers for revoked users and their siblings")
+	flags.IntVar(&f.Workers.FirstOrganizationCount, "first-organization-worker-count", 0, "workers for the other users of the first organization (default: by expected load)")
 	flags.BoolVar(&f.Workers.ReservesProbeWorker, "probe-worker", false, "reserve the last worker for the latency probe")
 	flags.DurationVar(&f.StartDelay, "start-delay", 0, "wait this long between announcing and starting the measured phase")
 	flags.StringVar(&f.MeasurementsPath, "measurements", "", "write the measurements to this file before verification, for the summarize command")
@@ -76,6 +77,8 @@ func (f *runFlags) validateFlags() error {
 		return fmt.Errorf("--worker-index is %d, expected at least 0 and less than --worker-count %d", f.WorkerIndex, f.Workers.Count)
 	case f.Workers.SiblingCount < 0 || f.Workers.CountBackgroundWorkers() < 1:
 		return fmt.Errorf("--sibling-worker-count %d and --probe-worker must reserve from 0 to %d workers", f.Workers.SiblingCount, f.Workers.Count-1)
+	case f.Workers.FirstOrganizationCount < 0 || f.Workers.FirstOrganizationCount >= f.Workers.CountBackgroundWorkers():
+		return fmt.Errorf("--first-organization-worker-count is %d, expected 0 to %d", f.Workers.FirstOrganizationCount, f.Workers.CountBackgroundWorkers()-1)
 	case f.StartDelay < 0:
 		return fmt.Errorf("--start-delay %v is negative", f.StartDelay)
 	case f.SavePopulation != "" && f.LoadPopulation+f.HistoryPath+f.reportPath != "":

@@ -9,12 +9,18 @@ import (
 // KeyPackages of its revoked users and make the stale adds.
 const usersPerSiblingWorker = 8
 
+// maxRoundingFraction bounds the change of an organization's share when a boundary moves to that of a worker.
+const maxRoundingFraction = 0.25
+
 // Workers describes the workers of a run.
 type Workers struct {
 	Count int
 	// SiblingCount reserves the first workers for revoked users. With zero, those are spread over the
 	// workers of the first organization.
 	SiblingCount int
+	// FirstOrganizationCount is the number of background workers for the first organization. With
+	// zero, it follows from the expected load.
+	FirstOrganizationCount int
 	// ReservesProbeWorker leaves the last worker, which runs the latency probe, without users.
 	ReservesProbeWorker bool
 }
@@ -33,13 +39,20 @@ func (w Workers) CountBackgroundWorkers() int {
 func (p *Plan) AssignUsers(workers Workers) []int32 {
 	assignment, loads := make([]int32, len(p.Users)), p.estimateLoads()
 	backgroundCount := float64(workers.CountBackgroundWorkers())
-	isAligned := slices.Min(loads)*backgroundCount >= 1
+	if workers.FirstOrganizationCount > 0 {
+		loads[0] = 0
+		fraction := float64(workers.FirstOrganizationCount) / backgroundCount
+		for index, load := range normalizeWeights(loads) {
+			loads[index] = load * (1 - fraction)
+		}
+		loads[0] = fraction
+	}
 	var start, cumulativeLoad float64
 	for index, o := range p.Organizations {
 		cumulativeLoad += loads[index]
 		end := cumulativeLoad * backgroundCount
-		if isAligned {
-			end = math.Round(end)
+		if rounded := math.Round(end); math.Abs(rounded-end) < slices.Min(loads[index:min(index+2, len(loads))])*backgroundCount*maxRoundingFraction {
+			end = rounded
 		}
 		for user := o.firstUser; user < o.endUser; user++ {
 			position := start + (end-start)*float64(user-o.firstUser)/float64(o.endUser-o.firstUser)

@@ -2,7 +2,8 @@ package runner
 
 import (
 	"context"
-	"runtime"
+	"net"
+	"sync/atomic"
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
@@ -13,23 +14,44 @@ const (
 	devicesPerConnection  = 64
 	minConnectionsPerNode = 2
 	// A node pushes each commit once to every connection that has a member, and the commits of set-up
-	// are large. Set-up therefore uses only as many connections as it needs to read them in parallel.
-	coresPerSetupConnection = 3
+	// are large. Set-up therefore uses only as many connections as a node's limit on sessions requires.
+	devicesPerSetupConnection = 14_000
 )
 
-// dialClients spreads the connections of all workers evenly over the nodes.
+// dialClients spreads the connections of all workers evenly over the nodes. They last until the run ends.
 func (w *worker) dialClients(count int) (clients []*transport.Client) {
-	addresses := w.profile.Addresses
 	for index := range count {
-		clients = append(clients, w.dialClient(addresses, addresses[(w.WorkerIndex*count+index)%len(addresses)]))
+		clients = append(clients, w.dialClient(w.profile.Addresses, w.WorkerIndex*count+index))
 	}
+	w.sharedClients = append(w.sharedClients, clients...)
 	return clients
 }
 
-func (w *worker) dialClient(addresses []string, preferredAddress string) *transport.Client {
-	client := transport.Dial(transport.Config{Addresses: addresses, PreferredAddress: preferredAddress, TLS: w.tlsConfig, Observe: w.observeAttempt})
-	w.allClients = append(w.allClients, client)
-	return client
+func (w *worker) dialClient(addresses []string, preferredIndex int) *transport.Client {
+	return transport.Dial(transport.Config{
+		Addresses: addresses, PreferredAddress: addresses[preferredIndex%len(addresses)],
+		TLS: w.tlsConfig, DialContext: w.dialSocket, Observe: w.observeAttempt,
+	})
+}
+
+// countingSocket adds the bytes that it reads to byteCount.
+type countingSocket struct {
+	net.Conn
+	byteCount *atomic.Int64
+}
+
+func (s countingSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	s.byteCount.Add(int64(count))
+	return count, err
+}
+
+func (w *worker) dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return countingSocket{socket, &w.receivedBytes}, nil
 }
 
 func (w *worker) observeAttempt(attempt transport.Attempt) {
@@ -42,10 +64,11 @@ func (w *worker) observeAttempt(attempt transport.Attempt) {
 }
 
 func (w *worker) dialSetupClients() {
-	w.setupClients = w.dialClients((runtime.GOMAXPROCS(0) + coresPerSetupConnection - 1) / coresPerSetupConnection)
+	connected := w.listDevices(func(d *simulatedDevice) bool { return d.isOnline || d == w.getFirstDevice(d.user) })
+	w.setupClients = w.dialClients(1 + len(connected)/devicesPerSetupConnection)
 	if len(w.revocations) > 0 {
 		for _, address := range w.profile.Addresses {
-			w.nodeClients = append(w.nodeClients, w.dialClient([]string{address}, address))
+			w.nodeClients = append(w.nodeClients, w.dialClient([]string{address}, 0))
 		}
 	}
 }

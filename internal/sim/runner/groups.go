@@ -21,7 +21,9 @@ const (
 	// pendingJoinsPerCore bounds the joins that local devices have yet to make in the groups before
 	// the next one to be created. It keeps the cores busy without an unbounded backlog.
 	pendingJoinsPerCore = 2000
-	joinPollInterval    = 5 * time.Millisecond
+	// No commit is made while more than queuedJobsPerCore devices wait to process earlier ones.
+	queuedJobsPerCore   = 500
+	backlogPollInterval = 5 * time.Millisecond
 )
 
 type groupMember struct{ group, user int }
@@ -146,7 +148,7 @@ func (b *groupBuilder) admitCreations(ctx context.Context) {
 	maxPendingJoins := int64(pendingJoinsPerCore * runtime.GOMAXPROCS(0))
 	for _, step := range b.creations {
 		for step.precedingJoinCount-b.joinCount.Load() > maxPendingJoins && ctx.Err() == nil {
-			sleepFor(ctx, joinPollInterval)
+			sleepFor(ctx, backlogPollInterval)
 		}
 		select {
 		case b.admittedSteps <- step:
@@ -182,6 +184,9 @@ func (b *groupBuilder) takeStep(ctx context.Context) (step *setupStep) {
 }
 
 func (b *groupBuilder) makeStep(ctx context.Context, step *setupStep) (err error) {
+	for b.shared.CountQueuedJobs() > queuedJobsPerCore*runtime.GOMAXPROCS(0) && ctx.Err() == nil {
+		sleepFor(ctx, backlogPollInterval)
+	}
 	d, id := b.getFirstDevice(step.user), b.buildGroupID(step.group)
 	if step.createsGroup {
 		err = b.retryCall(ctx, func() error { return d.CreateGroupWithID(ctx, id) })

@@ -16,6 +16,9 @@ const (
 	// The shared cache must hold the signatures of an organization's KeyPackages, and the commits that
 	// are in flight, whose number grows with the cores.
 	cacheEntriesPerUser, cacheEntriesPerCore = 3, 8192
+	sharedCommitsPerCore                     = 2048
+	// revokedUsersPerCore is low because each sibling downloads many trees at once.
+	revokedUsersPerCore = 2
 )
 
 func (w *worker) joinWorkers(ctx context.Context) error {
@@ -29,6 +32,7 @@ func (w *worker) joinWorkers(ctx context.Context) error {
 
 // buildPopulation creates this worker's users and groups through the public API.
 func (w *worker) buildPopulation(ctx context.Context) error {
+	w.shared.SetSharedCommitCount(sharedCommitsPerCore * runtime.GOMAXPROCS(0))
 	offlineGroups, onlineGroups := w.partitionGroups()
 	return w.runInLockstep(ctx,
 		func(ctx context.Context) error {
@@ -54,10 +58,10 @@ func (w *worker) buildPopulation(ctx context.Context) error {
 func (w *worker) prepareRevocations(ctx context.Context) error {
 	return w.runInLockstep(ctx,
 		func(ctx context.Context) error {
-			return runStep(ctx, w, "prepare revoked users", tasksPerCore, w.revocations, func(ctx context.Context, r *revocation) error { return r.prepareDevices(ctx) })
+			return runStep(ctx, w, "prepare revoked users", revokedUsersPerCore, w.revocations, func(ctx context.Context, r *revocation) error { return r.prepareDevices(ctx) })
 		},
 		func(ctx context.Context) error {
-			return runStep(ctx, w, "start siblings", tasksPerCore, w.revocations, func(ctx context.Context, r *revocation) error { return r.startCurrentSiblings(ctx) })
+			return runStep(ctx, w, "start siblings", revokedUsersPerCore, w.revocations, func(ctx context.Context, r *revocation) error { return r.startCurrentSiblings(ctx) })
 		},
 		w.spreadDevices,
 	)

@@ -69,10 +69,11 @@ type worker struct {
 	profile   profile.Profile
 	tlsConfig *tls.Config
 	// nodeClients[i] stays on node i. The others fail over.
-	setupClients, nodeClients, allClients []*transport.Client
-	shared                                *device.Shared
-	barrier                               *barrier
-	latencyProbe                          *probe.Process // nil except in the last worker
+	setupClients, nodeClients, sharedClients []*transport.Client
+	receivedBytes                            atomic.Int64
+	shared                                   *device.Shared
+	barrier                                  *barrier
+	latencyProbe                             *probe.Process // nil except in the last worker
 
 	localUsers []int
 	// organizations and groups are those with a local user.
@@ -162,6 +163,7 @@ func (w *worker) runMeasuredPhase(ctx context.Context) error {
 	if err := w.saveDisks(); err != nil {
 		return err
 	}
+	w.shared.SetSharedCommitCount(0)
 	runtime.GC()
 	lastArrival, err := w.passBarrier(ctx)
 	if err != nil {
@@ -231,7 +233,7 @@ func (w *worker) stopProcesses() {
 		}
 	}
 	w.barrier.close()
-	for _, client := range w.allClients {
+	for _, client := range append(w.sharedClients, w.nodeClients...) {
 		client.Close()
 	}
 	if w.cluster != nil {
@@ -241,8 +243,8 @@ func (w *worker) stopProcesses() {
 
 func (w *worker) printProgress(format string, arguments ...any) {
 	process := readProcessStat()
-	fmt.Fprintf(w.Progress, "%6.1fs %5.0f CPU-s %5d MB  %s\n",
-		time.Since(w.startedAt).Seconds(), process.CPUTime(), process.ResidentMemory()/1e6, fmt.Sprintf(format, arguments...))
+	fmt.Fprintf(w.Progress, "%6.1fs %5.0f CPU-s %5d MB resident %5d MB received  %s\n",
+		time.Since(w.startedAt).Seconds(), process.CPUTime(), process.ResidentMemory()/1e6, w.receivedBytes.Load()/1e6, fmt.Sprintf(format, arguments...))
 }
 
 // reportError records that step could not be carried out, which fails the run. It returns err != nil.

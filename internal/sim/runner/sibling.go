@@ -13,6 +13,7 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/sim/sibling"
 	"korvel.example/korvel/internal/sim/workload"
 )
@@ -27,8 +28,10 @@ type siblingDevice struct {
 	state      string
 	config     sibling.Config
 	privateKey ed25519.PrivateKey
-	store      *store.SQLite
-	process    atomic.Pointer[sibling.Process]
+	// store and client are set while the device runs in the worker.
+	store   *store.SQLite
+	client  *transport.Client
+	process atomic.Pointer[sibling.Process]
 }
 
 // getLiveProcess returns nil unless the sibling is running.
@@ -62,7 +65,8 @@ func (r *revocation) linkSiblings(ctx context.Context) error {
 func (s *siblingDevice) openStore() (config device.Config, err error) {
 	config = s.buildConfig()
 	s.store, err = store.OpenSQLite(s.config.StorePath, s.config.StoreKey)
-	config.Store = s.store
+	s.client = s.worker.dialClient(s.worker.profile.Addresses, s.index)
+	config.Store, config.Client = s.store, s.client
 	return config, err
 }
 
@@ -73,7 +77,10 @@ func (s *siblingDevice) closeStore() (err error) {
 	if s.store != nil {
 		err = errors.Join(err, s.store.Close())
 	}
-	s.Device, s.store = nil, nil
+	if s.client != nil {
+		s.client.Close()
+	}
+	s.Device, s.store, s.client = nil, nil, nil
 	return err
 }
 
