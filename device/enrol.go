@@ -163,6 +163,9 @@ func (d *Device) activate(transition *virtualclient.Transition, record *korvelv1
 			return err
 		}
 		a.stored.Sequence, a.stored.RevocationCount, a.stored.JoinRequest = sequence, a.credential.RevocationCount, nil
+		if record.Kind == korvelv1.AccountRecord_INNER_CREATION {
+			a.stored.RecoveryCount = a.credential.RevocationCount
+		}
 		d.markEnrolled()
 		return nil
 	})

@@ -77,6 +77,11 @@ func isUnusable(err error) bool {
 // findUsableJoin tries the earliest join that the device has missed, from which it can read the most
 // messages (P7), and then the latest.
 func (g *group) findUsableJoin(ctx context.Context, view groupView) (*joinedState, error) {
+	a, membership := g.device.account, view.membership
+	if membership != nil && view.needsJoin() && membership.JoinSequence == view.getLatestJoin() &&
+		membership.RevocationCount < readLocked(a, func() uint64 { return a.stored.RecoveryCount }) {
+		return nil, fmt.Errorf("%w: it precedes the account's recovery", errUnusableJoin)
+	}
 	for minSequence := max(view.sequence, view.unusableJoin+1); ; minSequence = 0 {
 		join, err := g.downloadJoin(ctx, view, minSequence)
 		if err != nil {

@@ -99,15 +99,17 @@ func (c *Client) maintainConnection() {
 	defer close(c.stopped)
 	nodes, readTimeout := newDialer(c.config), minReadTimeout
 	failureCount, isolatedCount := 0, 0
+	var congestionEnd time.Time
 	for ; c.ctx.Err() == nil; c.waitForSession() {
 		conn := newConnection(c.ctx)
 		// If several nodes in a row are isolated, the whole cluster is unavailable.
 		conn.leavesIsolatedNode = isolatedCount < min(len(nodes.addresses)-1, maxIsolatedCount)
+		conn.notificationsOnly = time.Now().Before(congestionEnd)
 		err := conn.open(c.config, nodes, readTimeout)
 		start := time.Now()
 		if err == nil {
 			c.setConnection(conn, nil)
-			err = conn.run(c.dispatchPushes, readTimeout)
+			err = conn.run(c, readTimeout)
 		}
 		if time.Since(start) > time.Second {
 			failureCount, isolatedCount = 0, 0
@@ -120,6 +122,8 @@ func (c *Client) maintainConnection() {
 			readTimeout = min(readTimeout*3/2, maxReadTimeout)
 		} else if errors.Is(err, errNodeIsolated) {
 			isolatedCount++
+		} else if errors.Is(err, errPushCongestion) {
+			congestionEnd = time.Now().Add(congestionDuration)
 		}
 		c.setConnection(nil, fmt.Errorf("node %s: %w", conn.address, err))
 		if failureCount++; failureCount >= len(nodes.addresses) {
@@ -131,10 +135,7 @@ func (c *Client) maintainConnection() {
 // waitForSession keeps an unused Client from reconnecting, because a node ends a connection that
 // opens no session.
 func (c *Client) waitForSession() {
-	c.mutex.RLock()
-	isUnused := len(c.sessions) == 0
-	c.mutex.RUnlock()
-	if isUnused {
+	if c.countSessions() == 0 {
 		select {
 		case <-c.sessionOpened:
 		case <-c.ctx.Done():
@@ -154,6 +155,12 @@ func (c *Client) setConnection(conn *connection, err error) {
 	c.current, c.lastError = conn, err
 	close(c.changed)
 	c.changed = make(chan struct{})
+}
+
+func (c *Client) countSessions() int {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return len(c.sessions)
 }
 
 func (c *Client) getSession(id uint32) *Session {

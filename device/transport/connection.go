@@ -25,7 +25,7 @@ type connection struct {
 	health  health
 	wake    chan struct{}
 
-	leavesIsolatedNode bool
+	leavesIsolatedNode, notificationsOnly bool
 
 	mutex         sync.Mutex
 	lastRequestID uint64
@@ -89,17 +89,23 @@ func (c *connection) receiveFrame() (*korvelv1.ServerFrame, error) {
 }
 
 // run serves the connection until it fails, and returns the cause.
-func (c *connection) run(dispatchPushes func(*korvelv1.ServerFrame), readTimeout time.Duration) error {
+func (c *connection) run(client *Client, readTimeout time.Duration) error {
 	go c.writeFrames()
 	go c.monitorHealth(readTimeout)
+	var congestion congestionDetector
 	for {
 		frame, err := c.receiveFrame()
 		if err != nil {
 			c.cancel(err)
 			return context.Cause(c.ctx)
 		}
+		congestion.countResponses(frame.Responses)
 		c.deliverResponses(frame.Responses)
-		dispatchPushes(frame)
+		client.dispatchPushes(frame)
+		// Sessions that share a connection share each push, so fetching would cost them more.
+		if !c.notificationsOnly && client.countSessions() == 1 && congestion.observeFrame(frame, time.Duration(c.health.uptime.Load()), c.sendPing) {
+			c.cancel(errPushCongestion)
+		}
 	}
 }
 

@@ -35,6 +35,8 @@ type health struct {
 	hasRead    atomic.Bool
 	hasServed  atomic.Bool
 	hasRefused atomic.Bool
+	// uptime is the sum of the checks' intervals, as a time.Duration.
+	uptime atomic.Int64
 }
 
 func (h *health) recordResponse(response *korvelv1.Response) {
@@ -69,6 +71,7 @@ func (c *connection) monitorHealth(readTimeout time.Duration) {
 	var silentFor, unansweredFor, unavailableFor time.Duration
 	for backoff.Sleep(c.ctx, healthInterval) == nil {
 		silentFor += healthInterval
+		c.health.uptime.Add(int64(healthInterval))
 		switch {
 		case c.health.hasRead.Swap(false):
 			silentFor, unansweredFor = 0, 0
@@ -77,7 +80,7 @@ func (c *connection) monitorHealth(readTimeout time.Duration) {
 		case unansweredFor > 0:
 			unansweredFor += healthInterval
 		case silentFor >= c.getPingDelay():
-			c.enqueue(&korvelv1.Request{Body: &korvelv1.Request_Ping{Ping: &korvelv1.PingRequest{}}}, callOptions{hasPriority: true})
+			c.sendPing()
 			unansweredFor = healthInterval
 		}
 		switch hasRefused := c.health.hasRefused.Swap(false); {
@@ -89,6 +92,10 @@ func (c *connection) monitorHealth(readTimeout time.Duration) {
 			unavailableFor += healthInterval
 		}
 	}
+}
+
+func (c *connection) sendPing() <-chan *korvelv1.Response {
+	return c.enqueue(&korvelv1.Request{Body: &korvelv1.Request_Ping{Ping: &korvelv1.PingRequest{}}}, callOptions{hasPriority: true})
 }
 
 func (c *connection) getPingDelay() time.Duration {

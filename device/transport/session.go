@@ -91,9 +91,10 @@ func (s *Session) reauthenticate(expected *connection, attemptCount int) {
 func (s *Session) authenticate(conn *connection, attemptCount int) {
 	request := &korvelv1.Request{SessionId: s.id, Body: &korvelv1.Request_Authenticate{
 		Authenticate: &korvelv1.AuthenticateRequest{
-			User:      s.user,
-			DeviceKey: s.getPublicKey(),
-			Signature: ed25519.Sign(s.key, korvelv1.BuildAuthenticationMessage(conn.hello.Challenge, s.user)),
+			User:              s.user,
+			DeviceKey:         s.getPublicKey(),
+			Signature:         ed25519.Sign(s.key, korvelv1.BuildAuthenticationMessage(conn.hello.Challenge, s.user)),
+			NotificationsOnly: conn.notificationsOnly,
 		},
 	}}
 	start := time.Now()

@@ -191,7 +191,7 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 	}
 	g := c.gateway
 	s := &session{
-		connection: c, id: r.sessionID, user: input.User, deviceKey: input.DeviceKey,
+		connection: c, id: r.sessionID, user: input.User, deviceKey: input.DeviceKey, notificationsOnly: input.NotificationsOnly,
 		key:   sessionKey(c.serialNumber<<sessionSerialBits | g.serialNumber.Add(1)),
 		lease: g.leases[servicepb.LocateAccount(g.layout, input.User).Index()],
 	}

@@ -264,7 +264,7 @@ func (t *groupTable) fanOut(sessions []*session, id groupID, head uint64, record
 			count++
 		}
 		// Sessions that share a connection share one copy, where each would fetch its own.
-		if count > 1 || len(update.encoded) <= maxPushedRecordBytes && !isOwnRefresh(sessions[0], records) {
+		if count > 1 || len(update.encoded) <= maxPushedRecordBytes && !sessions[0].notificationsOnly && !isOwnRefresh(sessions[0], records) {
 			connection.outbox.pushGroupUpdate(update, sessions[:count], now)
 		} else {
 			connection.outbox.pushGroupUpdate(newGroupUpdate(id, head, nil), sessions[:count], now)

@@ -28,6 +28,8 @@ type session struct {
 	key        sessionKey
 	user       string
 	deviceKey  []byte
+	// notificationsOnly is AuthenticateRequest.notifications_only.
+	notificationsOnly bool
 
 	revocationCount   atomic.Uint64
 	priorityExpiry    atomic.Int64 // in readClock time; 0 if no revocation is pending

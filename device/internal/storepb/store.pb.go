@@ -45,6 +45,8 @@ type Account struct {
 	RevokedKeys [][]byte `protobuf:"bytes,14,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
 	// The device could not process an inner commit.
 	InnerIsLost bool `protobuf:"varint,15,opt,name=inner_is_lost,json=innerIsLost,proto3" json:"inner_is_lost,omitempty"`
+	// The revocation count at which this device recovered the account, or zero.
+	RecoveryCount uint64 `protobuf:"varint,16,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	// A device resynced in the inner group, and no sibling has sent it the epochs that it missed.
 	OwesEpochs bool `protobuf:"varint,17,opt,name=owes_epochs,json=owesEpochs,proto3" json:"owes_epochs,omitempty"`
 	// When the device first held each derivation epoch, by hexadecimal epoch_id.
@@ -188,6 +190,13 @@ func (x *Account) GetInnerIsLost() bool {
 		return x.InnerIsLost
 	}
 	return false
+}
+
+func (x *Account) GetRecoveryCount() uint64 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
 }
 
 func (x *Account) GetOwesEpochs() bool {
@@ -617,7 +626,7 @@ var File_device_internal_storepb_store_proto protoreflect.FileDescriptor
 
 const file_device_internal_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"#device/internal/storepb/store.proto\x12\x13korvel.device.store\"\x99\x06\n" +
+	"#device/internal/storepb/store.proto\x12\x13korvel.device.store\"\xc0\x06\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1f\n" +
@@ -639,7 +648,8 @@ const file_device_internal_storepb_store_proto_rawDesc = "" +
 	"\x12pending_transition\x18\f \x01(\fR\x11pendingTransition\x12!\n" +
 	"\fjoin_request\x18\r \x01(\fR\vjoinRequest\x12!\n" +
 	"\frevoked_keys\x18\x0e \x03(\fR\vrevokedKeys\x12\"\n" +
-	"\rinner_is_lost\x18\x0f \x01(\bR\vinnerIsLost\x12\x1f\n" +
+	"\rinner_is_lost\x18\x0f \x01(\bR\vinnerIsLost\x12%\n" +
+	"\x0erecovery_count\x18\x10 \x01(\x04R\rrecoveryCount\x12\x1f\n" +
 	"\vowes_epochs\x18\x11 \x01(\bR\n" +
 	"owesEpochs\x12^\n" +
 	"\x12epoch_seen_unix_ms\x18\x12 \x03(\v21.korvel.device.store.Account.EpochSeenUnixMsEntryR\x0fepochSeenUnixMs\x12)\n" +

@@ -31,6 +31,7 @@ func (m *Account) CloneVT() *Account {
 	r.MembershipVersion = m.MembershipVersion
 	r.RevocationCount = m.RevocationCount
 	r.InnerIsLost = m.InnerIsLost
+	r.RecoveryCount = m.RecoveryCount
 	r.OwesEpochs = m.OwesEpochs
 	r.LacksCredential = m.LacksCredential
 	if rhs := m.DeviceKeySeed; rhs != nil {
@@ -320,6 +321,13 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x88
+	}
+	if m.RecoveryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.InnerIsLost {
 		i--
@@ -824,6 +832,9 @@ func (m *Account) SizeVT() (n int) {
 	}
 	if m.InnerIsLost {
 		n += 2
+	}
+	if m.RecoveryCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryCount))
 	}
 	if m.OwesEpochs {
 		n += 3
@@ -1446,6 +1457,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InnerIsLost = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryCount", wireType)
+			}
+			m.RecoveryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 17:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwesEpochs", wireType)

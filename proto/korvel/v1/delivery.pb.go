@@ -327,9 +327,11 @@ type AuthenticateRequest struct {
 	User      string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	DeviceKey []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
 	// The device key's signature of BuildAuthenticationMessage(Hello.challenge, user).
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The session prefers notifications to pushed records, which its link is too slow for.
+	NotificationsOnly bool `protobuf:"varint,4,opt,name=notifications_only,json=notificationsOnly,proto3" json:"notifications_only,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AuthenticateRequest) Reset() {
@@ -381,6 +383,13 @@ func (x *AuthenticateRequest) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *AuthenticateRequest) GetNotificationsOnly() bool {
+	if x != nil {
+		return x.NotificationsOnly
+	}
+	return false
 }
 
 type AuthenticateResponse struct {
@@ -1366,12 +1375,13 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"SessionEnd\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\rR\tsessionId\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"f\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\x95\x01\n" +
 	"\x13AuthenticateRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"p\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12-\n" +
+	"\x12notifications_only\x18\x04 \x01(\bR\x11notificationsOnly\"p\n" +
 	"\x14AuthenticateResponse\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\"\x15\n" +
