@@ -73,7 +73,7 @@ func newAdminCommand() *cobra.Command {
 Exit codes: 0 success, 1 other failure, 2 invalid input, 3 sign-in refused, 4 not found,
 5 cluster unavailable (safe to repeat), 6 revocation pending or cluster degraded.`,
 		Args: checkAdminArguments(cobra.NoArgs),
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+		RunE: printHelp,
 	}
 	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return adminError{err, adminExitInvalid} })
 	s.addClientFlags(command)
@@ -143,6 +143,9 @@ func retryAdminCall(ctx context.Context, method string, request, reply any, conn
 		exitCode, found := adminExitCodes[status.Code(err)]
 		if !found {
 			return err
+		}
+		if status.Code(err) == codes.Unauthenticated && os.Getenv(adminTokenVariable) != "" {
+			return newAdminError(exitCode, `%s; renew %s with "korvel admin login"`, status.Convert(err).Message(), adminTokenVariable)
 		}
 		if exitCode != adminExitUnavailable || attempt == adminCallAttempts || ctx.Err() != nil {
 			return adminError{errors.New(status.Convert(err).Message()), exitCode}

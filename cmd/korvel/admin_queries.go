@@ -25,9 +25,18 @@ func (s *adminSession) newLoginCommand() *cobra.Command {
 	})
 }
 
+func checkListArguments(limit *uint32) cobra.PositionalArgs {
+	return cobra.MatchAll(cobra.MaximumNArgs(1), func(*cobra.Command, []string) error {
+		if *limit == 0 {
+			return errors.New("--limit is 0, expected at least 1")
+		}
+		return nil
+	})
+}
+
 func (s *adminSession) newUsersCommand() *cobra.Command {
 	request := &korvelv1.FindUsersRequest{}
-	command := s.newSubcommand("users [PREFIX]", "List the users whose names start with PREFIX", cobra.MaximumNArgs(1), func(ctx context.Context, arguments []string) error {
+	command := s.newSubcommand("users [PREFIX]", "List the users whose names start with PREFIX", checkListArguments(&request.Limit), func(ctx context.Context, arguments []string) error {
 		request.Prefix = strings.Join(arguments, "")
 		response, err := s.client.FindUsers(ctx, request)
 		if err != nil {
@@ -39,6 +48,8 @@ func (s *adminSession) newUsersCommand() *cobra.Command {
 		}
 		if len(rows) == int(request.Limit) {
 			fmt.Fprintf(s.errorOutput, "The list stops at --limit %d.\n", request.Limit)
+		} else if len(rows) == 0 {
+			fmt.Fprintln(s.errorOutput, "No user matches. Names are case-sensitive.")
 		}
 		return s.printResult(response, rows)
 	})
@@ -90,7 +101,7 @@ func (s *adminSession) newDeactivateCommand() *cobra.Command {
 
 func (s *adminSession) newAuditCommand() *cobra.Command {
 	var limit uint32
-	command := s.newSubcommand("audit [USER]", "Print the audit log, newest first", cobra.MaximumNArgs(1), func(ctx context.Context, arguments []string) error {
+	command := s.newSubcommand("audit [USER]", "Print the audit log, newest first", checkListArguments(&limit), func(ctx context.Context, arguments []string) error {
 		log, err := s.readAuditLog(ctx, strings.Join(arguments, ""), limit)
 		if err != nil {
 			return err

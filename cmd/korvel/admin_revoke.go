@@ -139,9 +139,11 @@ func selectWaitingTargets(targets []*revocationTarget, goal revocationGoal) (wai
 
 // followTargets polls until every target has reached goal or timeout elapses, and prints the results.
 func (s *adminSession) followTargets(ctx context.Context, targets []*revocationTarget, goal revocationGoal, timeout time.Duration) error {
-	pollTargets := func(listPending bool) {
+	// After an interrupt, the command still prints the current state.
+	callContext := context.WithoutCancel(ctx)
+	pollTargets := func(goal revocationGoal, listPending bool) {
 		updateTargets(selectWaitingTargets(targets, goal), func(target *revocationTarget) (*korvelv1.RevocationStatus, error) {
-			return s.client.GetRevocation(ctx, &korvelv1.GetDeviceRevocationRequest{User: target.user, DeviceKey: target.status.DeviceKey, ListPending: listPending})
+			return s.client.GetRevocation(callContext, &korvelv1.GetDeviceRevocationRequest{User: target.user, DeviceKey: target.status.DeviceKey, ListPending: listPending})
 		})
 	}
 	previousProgress := ""
@@ -151,9 +153,13 @@ func (s *adminSession) followTargets(ctx context.Context, targets []*revocationT
 			fmt.Fprintln(s.errorOutput, progress)
 		}
 		time.Sleep(adminPollInterval)
-		pollTargets(false)
+		pollTargets(goal, false)
 	}
-	pollTargets(true)
+	if s.useJSON {
+		pollTargets((*korvelv1.RevocationStatus).GetDone, true)
+	} else {
+		pollTargets(goal, true)
+	}
 	return cmp.Or(s.printTargets(targets), checkTargets(targets, goal))
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -31,39 +32,67 @@ type revocationTarget struct {
 	err    error
 }
 
-// readRevocationFile reads CSV rows of user and device. A first row of "user,device" is a header.
-func readRevocationFile(path string) (targets []*revocationTarget, err error) {
+// revocationColumns holds the field indexes of a revocation file.
+type revocationColumns struct{ user, device, count int }
+
+// parseHeader reports whether fields has the names "user" and "device".
+func parseHeader(fields []string) (revocationColumns, bool) {
+	findColumn := func(name string) int {
+		return slices.IndexFunc(fields, func(field string) bool { return strings.EqualFold(field, name) })
+	}
+	columns := revocationColumns{findColumn("user"), findColumn("device"), len(fields)}
+	return columns, columns.user >= 0 && columns.device >= 0
+}
+
+// parseRow returns nil if a value is missing or lies beyond the columns.
+func (c revocationColumns) parseRow(fields []string) *revocationTarget {
+	if len(fields) <= max(c.user, c.device) || fields[c.user] == "" || fields[c.device] == "" || strings.Join(fields[min(c.count, len(fields)):], "") != "" {
+		return nil
+	}
+	return &revocationTarget{user: fields[c.user], selector: fields[c.device]}
+}
+
+func readRevocationFile(path string) ([]*revocationTarget, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	reader := csv.NewReader(transform.NewReader(http.MaxBytesReader(nil, file, maxRevocationFileBytes), unicode.BOMOverride(transform.Nop)))
+	targets, err := parseRevocationList(transform.NewReader(http.MaxBytesReader(nil, file, maxRevocationFileBytes), unicode.BOMOverride(transform.Nop)))
+	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
+	case isTooLarge:
+		return nil, fmt.Errorf("%s exceeds %d bytes", path, maxRevocationFileBytes)
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", path, err)
+	case len(targets) == 0:
+		return nil, fmt.Errorf("%s lists no device", path)
+	}
+	return targets, nil
+}
+
+// parseRevocationList reads CSV rows of user and device, or of the columns that a header names.
+func parseRevocationList(input io.Reader) (targets []*revocationTarget, err error) {
+	reader, columns := csv.NewReader(input), revocationColumns{user: 0, device: 1, count: 2}
 	reader.FieldsPerRecord, reader.TrimLeadingSpace = -1, true
 	for {
 		fields, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			break
-		} else if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-			return nil, fmt.Errorf("%s exceeds %d bytes", path, maxRevocationFileBytes)
+			return targets, nil
 		} else if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, err
 		}
 		for index := range fields {
 			fields[index] = strings.TrimSpace(fields[index])
 		}
-		if strings.Join(fields, "") == "" || len(targets) == 0 && strings.EqualFold(strings.Join(fields, ","), "user,device") {
-			continue
+		if named, isHeader := parseHeader(fields); isHeader && len(targets) == 0 {
+			columns = named
+		} else if target := columns.parseRow(fields); target != nil {
+			targets = append(targets, target)
+		} else if strings.Join(fields, "") != "" {
+			line, _ := reader.FieldPos(0)
+			return nil, fmt.Errorf("line %d is %.80q, expected user and device, separated by a comma; other columns need a header", line, strings.Join(fields, ","))
 		}
-		if line, _ := reader.FieldPos(0); len(fields) != 2 || slices.Contains(fields, "") {
-			return nil, fmt.Errorf("%s:%d: expected two comma-separated fields, user and device", path, line)
-		}
-		targets = append(targets, &revocationTarget{user: fields[0], selector: fields[1]})
 	}
-	if len(targets) == 0 {
-		return nil, fmt.Errorf("%s lists no device", path)
-	}
-	return targets, nil
 }
 
 // selectDeviceKey returns the key of the one device whose name is selector or whose ID starts with
@@ -76,7 +105,7 @@ func selectDeviceKey(devices []*korvelv1.Device, selector string) ([]byte, error
 		if hasPrefix && len(selector) == hex.EncodedLen(len(device.Key)) {
 			return device.Key, nil
 		}
-		if hasPrefix || strings.EqualFold(device.Name, selector) {
+		if hasPrefix || strings.EqualFold(norm.NFC.String(device.Name), norm.NFC.String(selector)) {
 			key, matches = device.Key, append(matches, fmt.Sprintf("%x (%s)", device.Key, formatEnumValue(device.State)))
 		}
 	}

@@ -98,6 +98,8 @@ func TestAdminCommands(t *testing.T) {
 	kofi.Disconnect()
 	h.runAdmin(0, "locked out", "revoke", "kofi", "laptop")
 	h.runAdmin(adminExitIncomplete, group.String()+" +awaiting sibling", "status", "kofi")
+	h.runAdmin(0, "AWAITING_SIBLING", "revoke", "kofi", "laptop", "--json")
+	h.runAdmin(adminExitInvalid, "^$", "users", "--limit", "0")
 	h.runAdmin(0, "^kofi\n$", "users", "--pending")
 	kofi.Connect()
 	h.runAdmin(0, `"done":true.*"refreshed_count":1`, "status", "kofi", "--watch", "--json")
@@ -116,15 +118,25 @@ func TestAdminCommands(t *testing.T) {
 
 func TestRevocationFileFormats(t *testing.T) {
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("kofi,laptop\r\n")
-	for _, content := range []string{"kofi,laptop", "\ufeffUser,Device\r\n\r\n  \r\nkofi , \"laptop\"\r\n,\r\n", utf16} {
+	for _, content := range []string{"kofi,laptop", "\ufeffUser,Device\r\n\r\n  \r\nkofi , \"laptop\"\r\n,\r\n", utf16, "kofi,laptop,\n", "ticket,device,user\n7,laptop,kofi"} {
 		targets, err := readRevocationFile(writeRevocationFile(t, content))
 		if err != nil || len(targets) != 1 || *targets[0] != (revocationTarget{user: "kofi", selector: "laptop"}) {
 			t.Errorf("file %q gave targets %v and error %v, expected kofi's laptop", content, targets, err)
 		}
 	}
-	for content, expected := range map[string]string{"kofi,laptop\nama;laptop": ":2: expected two", "kofi,": ":1: expected two", "\n": "lists no device"} {
+	for content, expected := range map[string]string{"kofi,laptop\nama;laptop": `line 2 is "ama;laptop"`, "kofi,": "line 1", "kofi,old,laptop": "line 1", "\n": "lists no device"} {
 		if _, err := readRevocationFile(writeRevocationFile(t, content)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("file %q gave error %v, expected %q", content, err, expected)
+		}
+	}
+}
+
+func TestUnknownSubcommandFails(t *testing.T) {
+	for _, name := range []string{"admin", "cluster", "device", "membership"} {
+		root := newRootCommand()
+		root.SetOut(t.Output())
+		if root.SetArgs([]string{name, "misspelled"}); root.Execute() == nil {
+			t.Errorf("korvel %s misspelled succeeded", name)
 		}
 	}
 }

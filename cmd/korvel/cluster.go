@@ -16,6 +16,8 @@ func newClusterCommand() *cobra.Command {
 		Use:   "cluster",
 		Short: "Create and rotate a cluster's configuration, certificates and keys",
 		Long:  "Create and rotate a cluster's configuration, certificates and keys. These commands only write files in DIRECTORY.",
+		Args:  cobra.NoArgs,
+		RunE:  printHelp,
 	}
 	command.AddCommand(
 		newClusterCreateCommand(),

@@ -43,7 +43,7 @@ func newDeviceCommand() *cobra.Command {
 	s := &deviceSession{}
 	command := &cobra.Command{
 		Use: "device", Short: "Act as one device of a user", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+		RunE: printHelp,
 	}
 	s.addClientFlags(command)
 	flags := command.PersistentFlags()

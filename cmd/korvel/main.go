@@ -36,6 +36,9 @@ func main() {
 	os.Exit(1)
 }
 
+// printHelp is the RunE of a command group. Without one, cobra accepts an unknown subcommand.
+func printHelp(command *cobra.Command, _ []string) error { return command.Help() }
+
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "korvel",

@@ -33,6 +33,8 @@ func newMembershipCommand() *cobra.Command {
 		Use:   "membership",
 		Short: "Inspect, drain, remove and recover delivery nodes",
 		Long:  "Inspect, drain, remove and recover delivery nodes, with a node's certificate. To add a node, start it.",
+		Args:  cobra.NoArgs,
+		RunE:  printHelp,
 	}
 	command.PersistentFlags().StringVar(&options.configPath, "config", "/etc/korvel/node.toml", "configuration `file` of any node")
 	command.AddCommand(

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -151,8 +152,13 @@ func decodeConfig(input io.Reader) (*Config, error) {
 	config := &Config{}
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(config)
 	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := decodeError.Position()
-		return nil, fmt.Errorf("line %d: %w\n%s", line, decodeError, decodeError.String())
+		// The decoder's excerpt of the file is omitted, because an adjacent line may hold a secret.
+		line, column := decodeError.Position()
+		location := fmt.Sprintf("line %d, column %d", line, column)
+		if key := decodeError.Key(); len(key) > 0 {
+			location += fmt.Sprintf(", key %q", strings.Join(key, "."))
+		}
+		return nil, fmt.Errorf("%s: %w", location, decodeError)
 	}
 	if err != nil {
 		return nil, err

@@ -4,7 +4,9 @@ package profile
 import (
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -42,8 +44,11 @@ func Load(path string) (p Profile, err error) {
 	defer file.Close()
 	decoder := json.NewDecoder(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&p); err != nil {
+	if err := decoder.Decode(&p); err != nil && !errors.Is(err, io.EOF) {
 		return p, fmt.Errorf("profile %s: %w", path, err)
+	}
+	if len(p.Addresses) == 0 {
+		return p, fmt.Errorf("profile %s has no addresses", path)
 	}
 	if p.CAFile != "" && !filepath.IsAbs(p.CAFile) {
 		p.CAFile = filepath.Join(filepath.Dir(path), p.CAFile)
