@@ -44,6 +44,11 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "The p99 of message acknowledgement is over 250 ms." }
+      - alert: KorvelWakeWebhookFailing
+        expr: rate(korvel_wakes_total{result="failed"}[1m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot post to the wake webhook, so sleeping phones do not refresh." }
       - alert: KorvelCertificateExpiring
         expr: korvel_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: ticket }
