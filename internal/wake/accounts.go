@@ -27,7 +27,7 @@ type accountService struct {
 	config  Config
 	replica shard.Replica
 	reasons *coalescer[string, reasonSet]
-	// revokedUsers has no interval. revocationSignal has a value while it may be not empty.
+	// revokedUsers has no interval. revocationSignal is signalled after each addition to it.
 	revokedUsers     *coalescer[string, reasonSet]
 	revocationSignal chan struct{}
 }

@@ -24,10 +24,10 @@ func TestCoalescerReleasesOncePerInterval(t *testing.T) {
 
 		c.addValue("kofi", reasonMessage)
 		c.addValue("ama", reasonMessage)
-		time.Sleep(DefaultInterval - 1)
+		time.Sleep(DefaultInterval - time.Second)
 		checkDue(map[string]reasonSet{"ama": reasonMessage})
 		c.addValue("kofi", reasonMembership)
-		time.Sleep(1)
+		time.Sleep(time.Second)
 		checkDue(map[string]reasonSet{"kofi": reasonMessage | reasonMembership})
 
 		time.Sleep(DefaultInterval)
