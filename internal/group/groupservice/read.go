@@ -195,16 +195,22 @@ func (s *service) getHeads(ctx context.Context, request *servicepb.HeadsRequest)
 	return response, nil
 }
 
+// queryHeads reads misses on a worker. After a restart all gateways ask for the same groups at once,
+// so it consults the cache again after the wait.
 func (s *service) queryHeads(topics []*servicepb.Topic) ([]*servicepb.GroupHead, error) {
-	var query *group.HeadQuery
-	if err := s.useCache(func() { query = s.StartHeadQuery(topics) }); err != nil {
-		return nil, err
+	query := &group.HeadQuery{}
+	startQuery := func() { query = s.StartHeadQuery(topics) }
+	if err := s.useCache(startQuery); err != nil || !query.HasMisses() {
+		return query.Heads, err
 	}
-	if !query.HasMisses() {
-		return query.Heads, nil
-	}
-	if err := s.readSnapshot(query.ReadMisses); err != nil {
-		return nil, err
-	}
-	return query.Heads, s.useCache(func() { s.FinishHeadQuery(query) })
+	err := s.headWorkers.runTask(func() error {
+		if err := s.useCache(startQuery); err != nil {
+			return err
+		}
+		if err := s.readSnapshot(query.ReadMisses); err != nil {
+			return err
+		}
+		return s.useCache(func() { s.FinishHeadQuery(query) })
+	})
+	return query.Heads, err
 }

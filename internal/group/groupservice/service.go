@@ -50,7 +50,7 @@ type node struct {
 	// replicaCount includes stopped replicas until their memory is collected.
 	replicaCount *atomic.Int64
 	// Refreshes have their own workers, so that they never queue behind other work.
-	refreshWorkers, ordinaryWorkers, scanWorkers workerLimit
+	refreshWorkers, ordinaryWorkers, scanWorkers, headWorkers workerLimit
 	// fetchWorkers bounds the memory of responses, which a request of a few bytes can fill with 8 MiB.
 	fetchWorkers workerLimit
 }
@@ -73,7 +73,7 @@ func NewFactory(config Config) shard.ServiceFactory {
 	shared := &node{
 		config: config, replicaCount: new(atomic.Int64), admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
 		epochs:         &epochCache{entries: group.NewCache[*group.Epoch](config.CacheBytes / 4)},
-		refreshWorkers: newWorkerLimit(refreshQueueTimeout), fetchWorkers: newWorkerLimit(refreshQueueTimeout),
+		refreshWorkers: newWorkerLimit(refreshQueueTimeout), headWorkers: newWorkerLimit(refreshQueueTimeout), fetchWorkers: newWorkerLimit(refreshQueueTimeout),
 		ordinaryWorkers: newWorkerLimit(ordinaryQueueTimeout), scanWorkers: newWorkerLimit(ordinaryQueueTimeout),
 	}
 	return func(replica shard.Replica, router shard.Router) shard.Service {
