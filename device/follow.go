@@ -25,9 +25,9 @@ func (g *group) followLog(ctx context.Context) (err error) {
 		switch view := g.getView(); {
 		case len(g.getApplicableRecords()) > 0:
 			err = g.applyQueue(ctx)
-		case view.needsRecords():
+		case view.needsRecords() && !g.isRefreshing.Load():
 			err = g.device.runDeferred(ctx, func(ctx context.Context) error {
-				if !g.getView().needsRecords() || len(g.getApplicableRecords()) > 0 {
+				if !g.getView().needsRecords() || g.isRefreshing.Load() || len(g.getApplicableRecords()) > 0 {
 					return nil
 				}
 				return g.obtainRecords(ctx, fetchBytes)

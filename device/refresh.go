@@ -15,6 +15,8 @@ import (
 const (
 	// refreshStallTimeout is how long deferred work yields to refreshes that make no progress.
 	refreshStallTimeout = 3 * time.Second
+	// transferTimePerMember is what a resync of a blank tree takes at 1 Mbit/s.
+	transferTimePerMember = 4 * time.Millisecond
 	// maxCommitFailures is the number of errors after which a refresh stops using the local state.
 	maxCommitFailures = 2
 	// membersPerReplayRecord scales the replay limit with the size of the tree that a resync needs.
@@ -40,6 +42,8 @@ type refresher struct {
 	// isOrderOutdated ends the running dispatchRefreshes early, because a stale group has been added.
 	isOrderOutdated atomic.Bool
 	activeCount     atomic.Int64
+	// transferEndTime is until when, since processStart, a slow attempt does not count as a stall.
+	transferEndTime atomic.Int64
 	// progressTime is when a refresh by any sibling last completed a step, since processStart.
 	progressTime               atomic.Int64
 	idle                       signal
@@ -59,6 +63,14 @@ func (r *refresher) getTimeSinceProgress() time.Duration {
 	return time.Since(processStart) - time.Duration(r.progressTime.Load())
 }
 
+// extendTransfer makes deferred work yield for duration, so that a reservation does not expire behind it.
+func (r *refresher) extendTransfer(duration time.Duration) {
+	endTime := int64(time.Since(processStart) + duration)
+	for previous := r.transferEndTime.Load(); previous < endTime && !r.transferEndTime.CompareAndSwap(previous, endTime); {
+		previous = r.transferEndTime.Load()
+	}
+}
+
 func (r *refresher) beginWork() {
 	if r.activeCount.Add(1) == 1 {
 		r.recordProgress()
@@ -75,6 +87,7 @@ func (r *refresher) endWork() {
 func (r *refresher) waitUntilIdle(ctx context.Context) error {
 	for r.activeCount.Load() > 0 {
 		idle, remaining := r.idle.getChannel(), refreshStallTimeout-r.getTimeSinceProgress()
+		remaining = max(remaining, time.Duration(r.transferEndTime.Load())-time.Since(processStart))
 		if remaining <= 0 || r.activeCount.Load() == 0 {
 			break
 		}
@@ -147,6 +160,8 @@ func (g *group) refreshLeaf(ctx context.Context, releaseSlots func()) {
 	d.retry(ctx, func(ctx context.Context) (err error) {
 		g.isRefreshing.Store(true)
 		for err == nil && d.refresher.isDue(g.getView()) {
+			reservedFor := time.Duration(result.conflict.GetReservedMs()) * time.Millisecond
+			d.refresher.extendTransfer(max(reservedFor, transferTimePerMember*time.Duration(g.getView().memberCount)))
 			if result, err = g.attemptRefresh(attemptCtx, result, failureCount < maxCommitFailures); result.conflict != nil {
 				attemptCtx = withRetryPriority(ctx)
 				releaseSlots()

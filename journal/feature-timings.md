@@ -14,4 +14,8 @@ iteration, so overlapping reads stalled the shard until the next tick.
 The first two columns are one run each on a loaded machine. The last two are the median (worst) of three runs on an idle one; they were not
 alternated, and other changes lie between the two commits.
 
-Not explained: recovery takes 1.1 s in 150 groups but only 2.1 s in 3,000, so about one second of it is a fixed cost.
+Recovery took 1.1 s in 150 groups but only 2.1 s in 3,000. The fixed cost was not in recovery: the benchmark watches every
+earlier device's revocation, and `WatchRevocation` waited 500 ms for a push about each one that was already done. It now
+reads the status at once. A recovered device also downloaded each group's old join before it resynced. Skipping that, in
+three alternating runs with cluster and device on two cores, changed 3,000 groups from 7.1, 7.5 and 5.8 s to 5.6, 5.6 and
+6.0 s, and 150 groups from 438, 470 and 320 ms to 420, 348 and 245 ms.

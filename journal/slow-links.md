@@ -1,0 +1,22 @@
+# Refreshing a blank tree on a slow link
+
+**Problem.** `TestBlankTreeOnSlowLinkCannotStarveRefresh` revokes from a phone on whose link one commit takes 1.6 s,
+while another member commits up to ten times a second. With 5,000 members (2 Mbit/s) that took 35 s. The smaller
+variant for the race detector, 250 members at 0.1 Mbit/s, was expected to be easier and never finished.
+
+Each figure is one run on two cores, from the report to the accepted commit, read from a trace of the requests.
+
+| Change | Cause | 5,000 | 250 |
+|---|---|---|---|
+| None | | 35 s | not run |
+| A longer first reservation for a resync | The 2 MB tree outlasted 3 s, and was downloaded twice | 16 s | over 150 s |
+| Notifications only, once pushes delay a ping by 3 s | Commits under 64 KB are pushed. They filled the socket buffers, and one response took 57 s | not run | over 70 s |
+| No background fetch during a reservation or a large attempt | A long transfer counted as a stall, so the backlog took the link and each reservation expired | 9 s | 38 s |
+
+The last row also includes a smaller tree encoding (1.5 MB). The transfers of one resync take about 8 s in both cases.
+At 0.1 Mbit/s, 13 s go to detecting the congestion and reconnecting, and the rest to three attempts, because reservations
+start short and double.
+
+The gateway already replaced pushes by notifications above 4 MB of queued output, but that is minutes on such a link, and
+it cannot see the socket buffers. Credit from the device would bound the queue with no reconnection, but every client would
+have to implement it. It was not built.
