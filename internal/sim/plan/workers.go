@@ -74,3 +74,14 @@ func (p *Plan) AssignUsers(workers Workers) []int32 {
 	}
 	return assignment
 }
+
+// ListWorkers returns, in order, the workers to which assignment gives users of organizations.
+func (p *Plan) ListWorkers(assignment []int32, organizations []*Organization) (workers []int) {
+	for _, o := range organizations {
+		for _, worker := range assignment[o.index*p.Workload.Population.OrganizationSize : o.endUser] {
+			workers = append(workers, int(worker))
+		}
+	}
+	slices.Sort(workers)
+	return slices.Clone(slices.Compact(workers))
+}

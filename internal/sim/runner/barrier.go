@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,9 +21,46 @@ const (
 // each worker sends its index and arrival time, so workers need no channel of their own. A nil barrier
 // belongs to a single worker.
 type barrier struct {
-	device   *device.Device
-	group    device.GroupID
-	arrivals chan []byte
+	device *device.Device
+	group  device.GroupID
+	// round is the number of barriers that this worker has passed.
+	round int
+	// changed signals an event of the group.
+	changed chan struct{}
+
+	mutex sync.Mutex
+	// arrivalTimes holds Unix nanoseconds by worker and round.
+	arrivalTimes map[int][]int64
+}
+
+func (b *barrier) handleEvent(event device.Event) {
+	var sender int
+	var arrivalTime int64
+	if _, err := fmt.Sscan(string(event.Plaintext), &sender, &arrivalTime); err == nil {
+		b.mutex.Lock()
+		b.arrivalTimes[sender] = append(b.arrivalTimes[sender], arrivalTime)
+		b.mutex.Unlock()
+	}
+	select {
+	case b.changed <- struct{}{}:
+	default:
+	}
+}
+
+// listMissingWorkers returns those of workers that have not reached the current round, and the latest
+// arrival of the others.
+func (b *barrier) listMissingWorkers(workers []int) (missing []int, lastArrival time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var latest int64
+	for _, index := range workers {
+		if times := b.arrivalTimes[index]; len(times) > b.round {
+			latest = max(latest, times[b.round])
+		} else {
+			missing = append(missing, index)
+		}
+	}
+	return missing, time.Unix(0, latest)
 }
 
 // getBarrierIndex keeps the barrier of a run apart from the one that built its saved population.
@@ -45,16 +81,11 @@ func (w *worker) joinBarrier(ctx context.Context) (err error) {
 	if w.Workers.Count == 1 {
 		return nil
 	}
-	b := &barrier{group: w.buildGroupID(barrierGroup + w.getBarrierIndex()), arrivals: make(chan []byte, 2*w.Workers.Count)}
-	name, joined := w.formatWorkerName(w.WorkerIndex), make(chan struct{})
-	markJoined := sync.OnceFunc(func() { close(joined) })
+	b := &barrier{group: w.buildGroupID(barrierGroup + w.getBarrierIndex()), changed: make(chan struct{}, 1), arrivalTimes: map[int][]int64{}}
+	name := w.formatWorkerName(w.WorkerIndex)
 	config := device.Config{
-		User: name, Name: "barrier", Client: w.dialClients(1)[0], SignIn: sibling.BuildSignIn(w.profile, name), SelfUpdateInterval: -1, DeliverOwnMessages: true,
-		HandleEvent: func(event device.Event) {
-			if markJoined(); event.Kind == device.EventMessage {
-				b.arrivals <- event.Plaintext
-			}
-		},
+		User: name, Name: "barrier", Client: w.dialClients(1)[0], SignIn: sibling.BuildSignIn(w.profile, name),
+		SelfUpdateInterval: -1, DeliverOwnMessages: true, HandleEvent: b.handleEvent,
 	}
 	err = w.retryCall(ctx, func() (err error) {
 		b.device, err = device.Enrol(ctx, config)
@@ -66,7 +97,7 @@ func (w *worker) joinBarrier(ctx context.Context) (err error) {
 	w.barrier = b
 	w.printProgress("waiting for %d workers", w.Workers.Count)
 	if w.WorkerIndex > 0 {
-		waitForClose(ctx, joined)
+		waitForClose(ctx, b.changed) // The first event is the join.
 		return ctx.Err()
 	}
 	var claimedCount atomic.Int64
@@ -92,36 +123,45 @@ func (w *worker) createBarrierGroup(ctx context.Context, claimedCount *atomic.In
 	return err
 }
 
-// passBarrier returns when every worker has called it, with the wall time of the last call.
-func (w *worker) passBarrier(ctx context.Context) (lastArrival time.Time, err error) {
+// passBarrier returns when each of workers has called it as often as this one, with the latest wall
+// time of those calls.
+func (w *worker) passBarrier(ctx context.Context, workers []int) (time.Time, error) {
 	b := w.barrier
 	if b == nil {
 		return time.Now(), nil
 	}
-	missing := make([]int, w.Workers.Count)
-	for index := range missing {
-		missing[index] = index
+	if _, err := b.device.Send(ctx, b.group, fmt.Append(nil, w.WorkerIndex, time.Now().UnixNano())); err != nil {
+		return time.Time{}, err
 	}
-	_, err = b.device.Send(ctx, b.group, fmt.Append(nil, w.WorkerIndex, time.Now().UnixNano()))
-	for ticks := time.Tick(2 * progressInterval); len(missing) > 0 && err == nil; {
+	for ticks := time.Tick(2 * progressInterval); ; {
+		missing, lastArrival := b.listMissingWorkers(workers)
+		if len(missing) == 0 {
+			b.round++
+			return lastArrival, nil
+		}
 		select {
-		case arrival := <-b.arrivals:
-			var sender int
-			var nanoseconds int64
-			_, err = fmt.Sscan(string(arrival), &sender, &nanoseconds)
-			missing, lastArrival = slices.DeleteFunc(missing, func(index int) bool { return index == sender }), time.Unix(0, nanoseconds)
+		case <-b.changed:
 		case <-ticks:
 			w.printProgress("waiting for %d workers, among them %v", len(missing), missing[:min(len(missing), maxListedWorkers)])
 		case <-ctx.Done():
-			err = fmt.Errorf("%d of %d workers did not reach the barrier: %w", len(missing), w.Workers.Count, ctx.Err())
+			return time.Time{}, fmt.Errorf("%d of %d workers did not reach the barrier: %w", len(missing), len(workers), ctx.Err())
 		}
 	}
-	return lastArrival, err
 }
 
+// waitForWorkers waits for the workers that share an organization with this one. No step of set-up or
+// verification depends on another organization.
 func (w *worker) waitForWorkers(ctx context.Context) error {
-	_, err := w.passBarrier(ctx)
+	_, err := w.passBarrier(ctx, w.peerWorkers)
 	return err
+}
+
+func (w *worker) waitForAllWorkers(ctx context.Context) (lastArrival time.Time, err error) {
+	workers := make([]int, w.Workers.Count)
+	for index := range workers {
+		workers[index] = index
+	}
+	return w.passBarrier(ctx, workers)
 }
 
 func (b *barrier) close() {

@@ -67,7 +67,7 @@ func (w *worker) prepareRevocations(ctx context.Context) error {
 	)
 }
 
-// runInLockstep waits for all workers after each phase.
+// runInLockstep waits for the peer workers after each phase.
 func (w *worker) runInLockstep(ctx context.Context, phases ...func(context.Context) error) error {
 	for _, runPhase := range phases {
 		if err := runPhase(ctx); err != nil {
@@ -82,7 +82,8 @@ func (w *worker) runInLockstep(ctx context.Context, phases ...func(context.Conte
 
 func (w *worker) allocateDevices() {
 	w.devices = make([]*simulatedDevice, w.plan.DeviceCount)
-	for index, workerIndex := range w.plan.AssignUsers(w.Workers) {
+	assignment := w.plan.AssignUsers(w.Workers)
+	for index, workerIndex := range assignment {
 		if int(workerIndex) != w.WorkerIndex {
 			continue
 		}
@@ -97,6 +98,7 @@ func (w *worker) allocateDevices() {
 		w.organizations = append(w.organizations, w.plan.GetOrganization(index))
 	}
 	w.organizations = slices.Compact(w.organizations)
+	w.peerWorkers = w.plan.ListWorkers(assignment, w.organizations)
 }
 
 func (w *worker) selectGroups() {

@@ -79,9 +79,11 @@ type worker struct {
 	// organizations and groups are those with a local user.
 	organizations []*plan.Organization
 	groups        []*plan.Group
-	builder       atomic.Pointer[groupBuilder] // nil except while groups are built
-	devices       []*simulatedDevice           // by plan index; nil for another worker's
-	devicesByID   sync.Map                     // device.ID to *simulatedDevice
+	// peerWorkers lists the workers with users in organizations.
+	peerWorkers []int
+	builder     atomic.Pointer[groupBuilder] // nil except while groups are built
+	devices     []*simulatedDevice           // by plan index; nil for another worker's
+	devicesByID sync.Map                     // device.ID to *simulatedDevice
 	// keyPackages holds the last-resort KeyPackages with which set-up adds users, by user.
 	keyPackages []*device.KeyPackage
 	revocations []*revocation
@@ -165,7 +167,7 @@ func (w *worker) runMeasuredPhase(ctx context.Context) error {
 	}
 	w.shared.SetSharedCommitCount(0)
 	runtime.GC()
-	lastArrival, err := w.passBarrier(ctx)
+	lastArrival, err := w.waitForAllWorkers(ctx)
 	if err != nil {
 		return err
 	}
