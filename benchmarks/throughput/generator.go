@@ -14,7 +14,8 @@ const (
 	// pacingInterval is how often the generator issues the messages that are due.
 	pacingInterval = 500 * time.Microsecond
 	// maxGroupInFlight keeps a sender's cursor within the records that a server checks for duplicates
-	// in memory. The generator waits at this limit, so the distribution over groups stays the same.
+	// in memory. A draw of a group at this limit is repeated and counted, so that one slow group does
+	// not stop the senders of the others.
 	maxGroupInFlight = 1000
 )
 
@@ -42,11 +43,10 @@ type generator struct {
 	cumulativeWeights []float64
 	queues            []chan []message
 
-	mutex                                        sync.Mutex
-	messages                                     []message
-	groups                                       []groupState
-	nextGroup                                    int
-	inFlightCount, acknowledgedCount, retryCount int
+	mutex                                                     sync.Mutex
+	messages                                                  []message
+	groups                                                    []groupState
+	inFlightCount, acknowledgedCount, retryCount, redrawCount int
 }
 
 func newGenerator(o *options, fail context.CancelCauseFunc) *generator {
@@ -108,7 +108,7 @@ func (g *generator) runLoad(ctx context.Context, rate float64, begin, end time.T
 		g.mutex.Lock()
 		now := time.Since(g.start)
 		batches := make([][]message, g.connectionCount)
-		for g.inFlightCount < g.maxInFlight && g.groups[g.nextGroup].inFlightCount < maxGroupInFlight {
+		for g.inFlightCount < g.maxInFlight {
 			scheduled := now
 			if rate > 0 {
 				scheduled = begin.Sub(g.start) + time.Duration(float64(len(g.messages)-first)/rate*float64(time.Second))
@@ -116,7 +116,10 @@ func (g *generator) runLoad(ctx context.Context, rate float64, begin, end time.T
 			if scheduled > now {
 				break
 			}
-			m := g.drawMessage(scheduled)
+			m, isDrawn := g.drawMessage(scheduled)
+			if !isDrawn {
+				break
+			}
 			connection := int(m.group) % g.connectionCount
 			batches[connection] = append(batches[connection], m)
 		}
@@ -150,12 +153,18 @@ func (g *generator) collectLatencies(ctx context.Context, first, end int) ([]tim
 	return latencies, nil
 }
 
-func (g *generator) drawMessage(scheduled time.Duration) message {
-	group := &g.groups[g.nextGroup]
-	group.inFlightCount++
-	m := message{id: uint32(len(g.messages)), group: uint32(g.nextGroup), cursor: group.cursor, scheduled: scheduled}
-	g.nextGroup, _ = slices.BinarySearch(g.cumulativeWeights, rand.Float64()*g.cumulativeWeights[g.groupCount-1])
-	g.messages = append(g.messages, m)
-	g.inFlightCount++
-	return m
+func (g *generator) drawMessage(scheduled time.Duration) (m message, isDrawn bool) {
+	const maxDrawCount = 4
+	for range maxDrawCount {
+		index, _ := slices.BinarySearch(g.cumulativeWeights, rand.Float64()*g.cumulativeWeights[g.groupCount-1])
+		if group := &g.groups[index]; group.inFlightCount < maxGroupInFlight {
+			m = message{id: uint32(len(g.messages)), group: uint32(index), cursor: group.cursor, scheduled: scheduled}
+			g.messages = append(g.messages, m)
+			g.inFlightCount++
+			group.inFlightCount++
+			return m, true
+		}
+		g.redrawCount++
+	}
+	return m, false
 }

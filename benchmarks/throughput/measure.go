@@ -24,6 +24,7 @@ type phaseReport struct {
 	MessagesPerSecond float64        `json:"messages_per_second"`
 	Acknowledgement   report.Latency `json:"ack"`
 	RetryCount        int            `json:"retries"`
+	RedrawCount       int            `json:"redraws"`
 	// The server figures are sums over the local processes.
 	ServerCores            float64 `json:"server_cores"`
 	CPUPerMessage          float64 `json:"cpu_us_per_message"`
@@ -33,9 +34,9 @@ type phaseReport struct {
 
 // sample holds the counters at one end of a phase.
 type sample struct {
-	time                                          time.Time
-	sentCount, acknowledgedCount, retryCount      int
-	serverSeconds, generatorSeconds, writtenBytes float64
+	time                                                  time.Time
+	sentCount, acknowledgedCount, retryCount, redrawCount int
+	serverSeconds, generatorSeconds, writtenBytes         float64
 }
 
 // runPhases follows a fixed schedule with no pause between phases, so generators with the same
@@ -81,7 +82,7 @@ func reportPhase(ctx context.Context, load *generator, index int, before, after 
 	serverSeconds := after.serverSeconds - before.serverSeconds
 	return report.PrintLine(phaseReport{
 		System: load.system, PhaseIndex: index, OfferedRate: load.rates[index], MessagesPerSecond: math.Round(count / seconds),
-		Acknowledgement: report.SummarizeLatencies(latencies), RetryCount: after.retryCount - before.retryCount,
+		Acknowledgement: report.SummarizeLatencies(latencies), RetryCount: after.retryCount - before.retryCount, RedrawCount: after.redrawCount - before.redrawCount,
 		ServerCores: report.RoundFigure(serverSeconds / seconds), CPUPerMessage: report.RoundFigure(serverSeconds / max(count, 1) * 1e6),
 		WrittenBytesPerMessage: math.Round((after.writtenBytes - before.writtenBytes) / max(count, 1)),
 		GeneratorCores:         report.RoundFigure((after.generatorSeconds - before.generatorSeconds) / seconds),
@@ -90,7 +91,7 @@ func reportPhase(ctx context.Context, load *generator, index int, before, after 
 
 func takeSample(load *generator, target system) (sample, error) {
 	load.mutex.Lock()
-	usage := sample{time: time.Now(), sentCount: len(load.messages), acknowledgedCount: load.acknowledgedCount, retryCount: load.retryCount}
+	usage := sample{time: time.Now(), sentCount: len(load.messages), acknowledgedCount: load.acknowledgedCount, retryCount: load.retryCount, redrawCount: load.redrawCount}
 	load.mutex.Unlock()
 	for _, processID := range append(target.listProcessIDs(), os.Getpid()) {
 		process, err := procfs.NewProc(processID)

@@ -194,14 +194,15 @@ func (n *Node) refreshTopology() error {
 	current := n.topology.Load()
 	report := nodeReport{
 		Member: Member{n.config.NodeID, n.config.AdvertiseAddress, n.config.Zone}, GatewayOnly: n.config.GatewayOnly,
-		TopologyVersion: current.Version, TopologyRevision: current.Revision, Utilization: n.meter.measureUtilization(),
+		TopologyVersion: current.Version, TopologyRevision: current.Revision,
 	}
 	if n.host != nil {
 		var err error
 		if report.LedShards, err = n.host.ListLedShards(); err != nil {
 			return err
 		}
-		report.IsDiskFull = n.host.GetStatistics().IsDiskFull
+		statistics := n.host.GetStatistics()
+		report.IsDiskFull, report.Utilization = statistics.IsDiskFull, n.meter.measureUtilization(statistics.CongestedDuration)
 	}
 	var update topologyUpdate
 	if err := n.callPlacement(n.ctx, placementReport, report, &update); err != nil {

@@ -40,6 +40,7 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit("shard_installed_snapshots_total", "Snapshots installed on this node.", float64(host.InstalledSnapshotCount))
 	emit("shard_log_syncs_total", "Group commits of the write-ahead log.", float64(host.LogSyncCount))
 	emit("shard_log_sync_seconds_total", "Time spent writing and syncing the write-ahead log.", host.LogSyncDuration.Seconds())
+	emit("shard_congested_seconds_total", "Time for which the log or a replica's state was more than a heartbeat interval behind.", host.CongestedDuration.Seconds())
 	store := n.host.GetStoreStatistics()
 	emit("store_bytes", "Size of the replicas' state on disk, without the write-ahead log.", float64(store.LiveBytes))
 	emit("store_read_amplification", "Tables that a point read may consult.", float64(store.ReadAmplification))

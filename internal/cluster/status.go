@@ -31,7 +31,8 @@ type Status struct {
 type NodeStatus struct {
 	NodeRecord
 	Liveness Liveness `json:"liveness"`
-	// Utilization is the recent busy fraction of the node's processors, or 0 if it is unknown.
+	// Utilization is the recent busy fraction of the node's processors plus its congested
+	// fraction of the time, so it can exceed 1. It is 0 if unknown.
 	Utilization float64 `json:"utilization"`
 	// ReplicaCount includes replicas that are being moved to or from the node.
 	ReplicaCount int `json:"replica_count"`

@@ -159,6 +159,14 @@ func (r *replica) executeCommands(data []byte) error {
 	return a.store.err
 }
 
+// checkApplierLag runs at each tick, and reports whether a voter has not yet
+// applied what was dispatched before the previous one.
+func (r *replica) checkApplierLag() bool {
+	isLagging := r.raft != nil && r.applied.Index < r.lastTickDispatchedIndex
+	r.lastTickDispatchedIndex = r.dispatchedIndex
+	return isLagging && slices.Contains(r.membership.Voters, r.record.ID)
+}
+
 // finishApply reports an applied batch to Raft, on the event loop.
 func (r *replica) finishApply(batch *applyBatch) {
 	if r.raft == nil {

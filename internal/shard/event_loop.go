@@ -169,22 +169,30 @@ func (h *Host) runLogWriter() {
 func (h *Host) tickReplicas() {
 	h.loop.tickCount++
 	silentLeaders := map[NodeID]struct{}{}
+	isCongested := h.isLogWriteOlderThan(1)
 	for _, r := range h.getReplicas() {
+		isCongested = r.checkApplierLag() || isCongested
 		r.tick()
 		if r.isLeaderSilent() {
 			silentLeaders[r.leader.NodeID()] = struct{}{}
 		}
+	}
+	if isCongested {
+		h.counters.congestedTicks.Add(1)
 	}
 	for node := range silentLeaders {
 		h.probeLeaderNode(node)
 	}
 }
 
+func (h *Host) isLogWriteOlderThan(tickCount int) bool {
+	return h.loop.idleWrite == nil && h.loop.tickCount-h.loop.writeStartTick > tickCount
+}
+
 // canLead reports whether this node should hold or seek leadership.
 func (h *Host) canLead() bool {
 	const stalledWriteTicks = 10
-	isStalled := h.loop.idleWrite == nil && h.loop.tickCount-h.loop.writeStartTick > stalledWriteTicks
-	return !h.loop.isHandingOver && !isStalled && !h.isDiskFull.Load()
+	return !h.loop.isHandingOver && !h.isLogWriteOlderThan(stalledWriteTicks) && !h.isDiskFull.Load()
 }
 
 func (h *Host) stopReplicas() {

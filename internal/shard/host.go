@@ -27,9 +27,9 @@ type Tuning struct {
 	// LogRetentionBytes is the size of write-ahead log (512 MiB) from which a
 	// lagging replica can catch up without a snapshot.
 	LogRetentionBytes int
-	// MemTableBytes is the size of one Pebble memtable (32 MiB).
+	// MemTableBytes is the size of one Pebble memtable (64 MiB).
 	MemTableBytes int
-	// BlockCacheBytes is the size of Pebble's cache, memtables included (256 MiB).
+	// BlockCacheBytes is the size of Pebble's cache, memtables included (512 MiB).
 	BlockCacheBytes int
 	// SnapshotBytesPerSecond limits the snapshots that the node sends (64 MiB/s).
 	SnapshotBytesPerSecond int
@@ -42,8 +42,8 @@ type Tuning struct {
 func (t *Tuning) ApplyDefaults() {
 	t.TickInterval = cmp.Or(t.TickInterval, 100*time.Millisecond)
 	t.LogRetentionBytes = cmp.Or(t.LogRetentionBytes, 512<<20)
-	t.MemTableBytes = cmp.Or(t.MemTableBytes, 32<<20)
-	t.BlockCacheBytes = cmp.Or(t.BlockCacheBytes, 256<<20)
+	t.MemTableBytes = cmp.Or(t.MemTableBytes, 64<<20)
+	t.BlockCacheBytes = cmp.Or(t.BlockCacheBytes, 512<<20)
 	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 64<<20)
 	t.MinFreeDiskBytes = cmp.Or(t.MinFreeDiskBytes, 512<<20)
 }

@@ -12,11 +12,11 @@ import (
 
 func buildPebbleOptions(config HostConfig, fail func(error)) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          config.DataFS,
+		FS:                          bufferedFS{config.DataFS},
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   int64(config.BlockCacheBytes),
-		MaxOpenFiles:                4096, // about 30 GB of state
+		MaxOpenFiles:                4096,
 		MemTableSize:                uint64(config.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       12,

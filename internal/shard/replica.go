@@ -41,9 +41,10 @@ type replica struct {
 	applied    EntryID
 	membership Membership
 	// creatorMembership is the membership to which an empty replica is being added.
-	creatorMembership    Membership
-	dispatchedIndex      uint64 // the last index passed to the applier
-	deferredAppendCounts map[ReplicaID]int
+	creatorMembership       Membership
+	dispatchedIndex         uint64 // the last index passed to the applier
+	lastTickDispatchedIndex uint64
+	deferredAppendCounts    map[ReplicaID]int
 	// transferContext covers a leader's outgoing snapshots. It is separate from
 	// leadership, whose first entry may need a snapshot to reach a quorum.
 	transferContext context.Context

@@ -141,7 +141,7 @@ func (h *Host) ListLedShards() (map[ID]LedShard, error) {
 }
 
 type counters struct {
-	appliedCommands, refusedProposals, leaderships, installedSnapshots, logSyncs, logSyncNanoseconds atomic.Uint64
+	appliedCommands, refusedProposals, leaderships, installedSnapshots, logSyncs, logSyncNanoseconds, congestedTicks atomic.Uint64
 }
 
 // Statistics holds a host's gauges, and its counters since it was opened.
@@ -157,6 +157,8 @@ type Statistics struct {
 	InstalledSnapshotCount uint64
 	LogSyncCount           uint64
 	LogSyncDuration        time.Duration
+	// CongestedDuration is the time for which a log write or an applier was more than a tick behind.
+	CongestedDuration time.Duration
 }
 
 // StoreStatistics describes the Pebble store that holds the state of a host's replicas.
@@ -186,6 +188,7 @@ func (h *Host) GetStatistics() Statistics {
 		AppliedCommandCount: c.appliedCommands.Load(), RefusedProposalCount: c.refusedProposals.Load(),
 		LeadershipCount: c.leaderships.Load(), InstalledSnapshotCount: c.installedSnapshots.Load(),
 		LogSyncCount: c.logSyncs.Load(), LogSyncDuration: time.Duration(c.logSyncNanoseconds.Load()),
+		CongestedDuration: time.Duration(c.congestedTicks.Load()) * h.config.TickInterval,
 	}
 	for id := range h.getReplicas() {
 		statistics.ReplicaCount++
