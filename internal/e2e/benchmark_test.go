@@ -2,8 +2,11 @@ package e2e
 
 import (
 	"crypto/rand"
+	"flag"
 	"fmt"
 	"math"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +18,18 @@ import (
 
 // failureDetectionDelay lets the cluster status notice a stopped node.
 const failureDetectionDelay = 5 * time.Second
+
+var (
+	groupCounts  = flag.String("group-counts", "150,3000", "sizes of BenchmarkManyGroups")
+	memberCounts = flag.String("member-counts", "50,5000", "sizes of BenchmarkLargeGroup")
+)
+
+func parseSizes(list string) (sizes []int) {
+	for size := range strings.SplitSeq(list, ",") {
+		sizes = append(sizes, mustGet(strconv.Atoi(size)))
+	}
+	return sizes
+}
 
 // createMixedGroups puts the measured user in groupCount groups: 60% of two members, and the rest
 // log-uniform from 3 to 50.
@@ -42,7 +57,7 @@ func (f *benchmarkFixture) waitForGroups(d *fixture.Device, groups []device.Grou
 }
 
 func BenchmarkManyGroups(b *testing.B) {
-	for _, groupCount := range []int{150, 3000} {
+	for _, groupCount := range parseSizes(*groupCounts) {
 		b.Run(fmt.Sprint(groupCount), func(b *testing.B) {
 			f := newBenchmarkFixture(b, 200, 32)
 			phone := f.startMeasuredDevice(device.Enrol, "phone")
@@ -111,7 +126,7 @@ func (f *benchmarkFixture) measureRecovery(groups []device.GroupID) {
 }
 
 func BenchmarkLargeGroup(b *testing.B) {
-	for _, memberCount := range []int{50, 5000} {
+	for _, memberCount := range parseSizes(*memberCounts) {
 		b.Run(fmt.Sprint(memberCount), func(b *testing.B) {
 			f := newBenchmarkFixture(b, memberCount-2, 4)
 			phone := f.startMeasuredDevice(device.Enrol, "phone")
