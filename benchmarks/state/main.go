@@ -28,7 +28,7 @@ type options struct {
 	metricsURLs                          []string
 	nodeCount                            int
 	messagesPerMembership, sendRate      float64
-	duration                             time.Duration
+	duration, fillTimeout                time.Duration
 }
 
 // benchmark is one run.
@@ -61,6 +61,7 @@ func main() {
 	flag.Float64Var(&b.messagesPerMembership, "messages-per-membership", 0.4, "stored messages for each membership")
 	flag.Float64Var(&b.sendRate, "rate", 2000, "timed sends per second; there are half as many fetches and a tenth as many commits")
 	flag.DurationVar(&b.duration, "duration", 15*time.Second, "time for which each stage measures latency")
+	flag.DurationVar(&b.fillTimeout, "fill-timeout", time.Hour, "time after which a stage starts no further organization")
 	flag.IntVar(&b.nodeCount, "nodes", 3, "nodes of the local cluster")
 	flag.StringVar(&b.directory, "directory", "", "directory in which to keep the local cluster; the default is temporary")
 	flag.StringVar(&b.profilePath, "profile", "", "client profile of a running cluster with a development issuer")

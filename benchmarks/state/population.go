@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,8 +18,10 @@ import (
 )
 
 const (
-	connectionCount = 24
-	ownerCount      = 512
+	connectionCount        = 24
+	ownerCount             = 512
+	concurrentGroupCount   = 1024
+	concurrentMessageCount = 4096
 	// committableGroupCount is the number of each organization's groups whose MLS state is kept.
 	committableGroupCount = 4000
 )
@@ -38,14 +41,15 @@ type population struct {
 	messageCount              atomic.Int64
 }
 
-// visitIndexes calls visit with each index below count, on one goroutine for each owner.
-func (p *population) visitIndexes(count int, visit func(o *owner, index int) error) error {
+// visitIndexes calls visit with each index below count, on goroutineCount goroutines that use
+// the owners round-robin.
+func (p *population) visitIndexes(goroutineCount, count int, visit func(o *owner, index int) error) error {
 	var visitors errgroup.Group
 	var nextIndex atomic.Int64
-	for ownerIndex := range p.owners {
+	for goroutineIndex := range goroutineCount {
 		visitors.Go(func() error {
 			for index := nextIndex.Add(1) - 1; index < int64(count); index = nextIndex.Add(1) - 1 {
-				if err := visit(&p.owners[ownerIndex], int(index)); err != nil {
+				if err := visit(&p.owners[goroutineIndex%ownerCount], int(index)); err != nil {
 					nextIndex.Store(int64(count))
 					return err
 				}
@@ -57,7 +61,7 @@ func (p *population) visitIndexes(count int, visit func(o *owner, index int) err
 }
 
 func (b *benchmark) enrolOwners(ctx context.Context) error {
-	return b.visitIndexes(ownerCount, func(_ *owner, index int) (err error) {
+	return b.visitIndexes(ownerCount, ownerCount, func(_ *owner, index int) (err error) {
 		o := &b.owners[index]
 		o.connection, o.sessionID = b.connections[index%connectionCount], uint32(index+1)
 		o.leaf, err = o.connection.EnrolUser(ctx, o.sessionID)
@@ -67,7 +71,7 @@ func (b *benchmark) enrolOwners(ctx context.Context) error {
 
 // addMemberships adds organizations of the workload until there are totalCount memberships.
 func (b *benchmark) addMemberships(ctx context.Context, totalCount int) error {
-	for b.membershipCount < totalCount {
+	for start := time.Now(); b.membershipCount < totalCount && time.Since(start) < b.fillTimeout; {
 		shape := b.workload.Population
 		shape.UserCount = min(shape.OrganizationSize, 1+int(math.Ceil(float64(totalCount-b.membershipCount)/shape.GroupsPerUser)))
 		if err := b.addOrganization(ctx, shape); err != nil {
@@ -82,13 +86,13 @@ func (p *population) addOrganization(ctx context.Context, shape workload.Populat
 	planned := layout.Organizations[0]
 	layout.BuildGroups(planned)
 	keyPackages, groups := make([]*mls.KeyPackage, shape.UserCount), make([]*storedGroup, len(planned.Groups))
-	if err := p.visitIndexes(len(keyPackages), func(o *owner, index int) (err error) {
+	if err := p.visitIndexes(ownerCount, len(keyPackages), func(o *owner, index int) (err error) {
 		keyPackages[index], err = o.enrolMember(ctx)
 		return err
 	}); err != nil {
 		return err
 	}
-	err := p.visitIndexes(len(groups), func(o *owner, index int) (err error) {
+	err := p.visitIndexes(concurrentGroupCount, len(groups), func(o *owner, index int) (err error) {
 		var additions []*mls.Proposal
 		for _, user := range planned.Groups[index].Members[1:] { // the owner replaces the first
 			additions = append(additions, mls.NewAddProposal(keyPackages[user]))
@@ -128,7 +132,7 @@ func (b *benchmark) addMessages(ctx context.Context, groups []*storedGroup) erro
 	for _, group := range groups {
 		membershipCount += group.memberCount
 	}
-	return b.visitIndexes(int(float64(membershipCount)*b.messagesPerMembership), func(*owner, int) error {
+	return b.visitIndexes(concurrentMessageCount, int(float64(membershipCount)*b.messagesPerMembership), func(*owner, int) error {
 		b.messageCount.Add(1)
 		return groups[rand.IntN(len(groups))].sendMessage(ctx)
 	})

@@ -1,12 +1,10 @@
 package cluster
 
 import (
-	"os"
 	"runtime"
 	"time"
 
-	"github.com/shirou/gopsutil/v4/cpu"
-	"github.com/shirou/gopsutil/v4/process"
+	"github.com/prometheus/procfs"
 )
 
 const (
@@ -18,8 +16,8 @@ const (
 	loadRoundReports = 10
 )
 
-// utilizationMeter smooths the busy fraction of the processors that this node may use, or of the
-// whole machine if that is higher, so that a node which competes for its machine attracts no load.
+// utilizationMeter smooths the process's use of its processors, or the busy fraction of the cores
+// that it may run on if that is higher, so that a node which competes for them attracts no load.
 // It adds the congested fraction of the time. Batches shrink until they fill most idle time, so
 // processor use alone hardly distinguishes the node that limits a cluster.
 type utilizationMeter struct {
@@ -28,20 +26,29 @@ type utilizationMeter struct {
 	utilization, congestion float64
 }
 
-// usageSample holds cumulative seconds. A source that the system lacks stays 0.
+// usageSample holds cumulative seconds. Without /proc, only congested is measured.
 type usageSample struct {
-	time                                          time.Time
-	process, machineBusy, machineTotal, congested float64
+	time                                      time.Time
+	process, coresBusy, coresTotal, congested float64
 }
 
 func takeUsageSample(congested time.Duration) usageSample {
 	sample := usageSample{time: time.Now(), congested: congested.Seconds()}
-	if times, err := (&process.Process{Pid: int32(os.Getpid())}).Times(); err == nil {
-		sample.process = times.User + times.System
+	process, processErr := procfs.Self()
+	system, systemErr := procfs.NewDefaultFS()
+	if processErr != nil || systemErr != nil {
+		return sample
 	}
-	if all, err := cpu.Times(false); err == nil && len(all) > 0 {
-		sample.machineBusy = all[0].User + all[0].System + all[0].Irq + all[0].Softirq + all[0].Steal
-		sample.machineTotal = sample.machineBusy + all[0].Nice + all[0].Idle + all[0].Iowait
+	// A file that cannot be read contributes zeros.
+	processTimes, _ := process.Stat()
+	status, _ := process.NewStatus()
+	systemTimes, _ := system.Stat()
+	sample.process = processTimes.CPUTime()
+	for _, core := range status.CpusAllowedList {
+		times := systemTimes.CPU[int64(core)]
+		busy := times.User + times.System + times.IRQ + times.SoftIRQ + times.Steal
+		sample.coresBusy += busy
+		sample.coresTotal += busy + times.Nice + times.Idle + times.Iowait
 	}
 	return sample
 }
@@ -51,8 +58,8 @@ func (m *utilizationMeter) measureUtilization(congested time.Duration) float64 {
 	current, previous := takeUsageSample(congested), m.previous
 	seconds := current.time.Sub(previous.time).Seconds()
 	latest := (current.process - previous.process) / seconds / float64(runtime.GOMAXPROCS(0))
-	if current.machineTotal > previous.machineTotal {
-		latest = max(latest, (current.machineBusy-previous.machineBusy)/(current.machineTotal-previous.machineTotal))
+	if current.coresTotal > previous.coresTotal {
+		latest = max(latest, (current.coresBusy-previous.coresBusy)/(current.coresTotal-previous.coresTotal))
 	}
 	m.previous, m.sampleCount = current, m.sampleCount+1
 	m.congestion += ((current.congested-previous.congested)/seconds - m.congestion) * utilizationSmoothing

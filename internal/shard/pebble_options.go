@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,7 +23,7 @@ func buildPebbleOptions(config HostConfig, fail func(error)) *pebble.Options {
 		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               512 << 20,
-		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, max(3, runtime.GOMAXPROCS(0)/4) },
 		Logger:                      pebbleLogger{config.Logger},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
