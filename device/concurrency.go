@@ -6,11 +6,14 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 )
 
 const (
 	maxParallelCalls = 128
-	slotTimeout      = 3 * time.Second
+	// maxSmallCalls replaces maxParallelCalls if the replies are about 1 KB, so that latency is the limit.
+	maxSmallCalls = 1024
+	slotTimeout   = 3 * time.Second
 )
 
 // signal wakes every goroutine that waits for a change. The zero value allocates nothing.
@@ -44,10 +47,11 @@ func newLatch() (chan struct{}, func()) {
 	return channel, sync.OnceFunc(func() { close(channel) })
 }
 
-// runParallel calls work for each index below count, and cancels the rest at the first error.
-func runParallel(ctx context.Context, count int, work func(ctx context.Context, index int) error) error {
+// runParallel calls work for each index below count, at most limit at once, and cancels the rest at
+// the first error.
+func runParallel(ctx context.Context, count, limit int, work func(ctx context.Context, index int) error) error {
 	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(maxParallelCalls)
+	calls.SetLimit(limit)
 	for index := range count {
 		calls.Go(func() error { return work(ctx, index) })
 	}
@@ -91,27 +95,29 @@ func (m *contextMutex) unlock() {
 	m.released = nil
 }
 
-// requestWindow bounds concurrent requests to its capacity.
-type requestWindow chan struct{}
+// requestWindow bounds the total weight of concurrent requests.
+type requestWindow struct{ *semaphore.Weighted }
 
-// acquire takes a slot and then calls each of waits. release frees the slot and is idempotent. The slot
-// is also freed after slotTimeout, so that requests to an unavailable shard do not block the others.
-func (w requestWindow) acquire(ctx context.Context, waits ...func() error) (release func(), err error) {
-	select {
-	case w <- struct{}{}:
-	case <-ctx.Done():
+func newRequestWindow(capacity int64) requestWindow {
+	return requestWindow{semaphore.NewWeighted(capacity)}
+}
+
+// acquire takes weight and then calls each of waits. release returns the weight and is idempotent. It
+// is also returned after slotTimeout, so that requests to an unavailable shard do not block the others.
+func (w requestWindow) acquire(ctx context.Context, weight int64, waits ...func() error) (release func(), err error) {
+	if w.Acquire(ctx, weight) != nil {
 		return nil, context.Cause(ctx)
 	}
 	for _, wait := range waits {
 		if err := wait(); err != nil {
-			<-w
+			w.Release(weight)
 			return nil, err
 		}
 	}
-	timer := time.AfterFunc(slotTimeout, func() { <-w })
+	timer := time.AfterFunc(slotTimeout, func() { w.Release(weight) })
 	return func() {
 		if timer.Stop() {
-			<-w
+			w.Release(weight)
 		}
 	}, nil
 }

@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	maxRetryDelay         = 5 * time.Second
-	subscribeBatchSize    = 1024
-	maxBackgroundRequests = 64
+	maxRetryDelay      = 5 * time.Second
+	subscribeBatchSize = 1024
+	// maxBackgroundBytes bounds the background replies in flight, behind which a refresh would wait.
+	maxBackgroundBytes = 2 << 20
 	// headsTimeout bounds how long a refresh waits to learn the groups' heads after connecting.
 	headsTimeout = 500 * time.Millisecond
 )
@@ -83,7 +84,7 @@ func (d *Device) Connect() {
 		return
 	}
 	c := &connection{
-		backgroundWindow: make(requestWindow, maxBackgroundRequests),
+		backgroundWindow: newRequestWindow(maxBackgroundBytes),
 		refreshWindows:   newRefreshWindows(),
 	}
 	c.headsKnown, c.markHeadsKnown = newLatch()
@@ -254,12 +255,12 @@ func (d *Device) retry(ctx context.Context, step func(context.Context) error) {
 
 // runDeferred calls work once it does not compete with a refresh for the link, with bounded
 // concurrency and a bounded write queue.
-func (d *Device) runDeferred(ctx context.Context, work func(context.Context) error) error {
+func (d *Device) runDeferred(ctx context.Context, expectedBytes int64, work func(context.Context) error) error {
 	c, err := d.getConnection()
 	if err != nil {
 		return err
 	}
-	release, err := c.backgroundWindow.acquire(ctx, func() error {
+	release, err := c.backgroundWindow.acquire(ctx, expectedBytes, func() error {
 		return errors.Join(waitForChannel(ctx, c.accountKnown), d.refresher.waitUntilIdle(ctx), d.writer.waitForCapacity(ctx))
 	})
 	if err != nil {

@@ -15,6 +15,8 @@ const (
 	// backgroundFetchBytes keeps the replies in flight small, since a refresh may start at any time.
 	backgroundFetchBytes = 32 << 10
 	foregroundFetchBytes = 1 << 20
+	// These estimates weigh background requests against maxBackgroundBytes.
+	estimatedRecordBytes, estimatedJoinBytes = 2 << 10, 32 << 10
 	// maxTransactionRecords bounds the time for which a transaction holds a CPU slot.
 	maxTransactionRecords = 32
 )
@@ -26,7 +28,8 @@ func (g *group) followLog(ctx context.Context) (err error) {
 		case len(g.getApplicableRecords()) > 0:
 			err = g.applyQueue(ctx)
 		case view.needsRecords() && !g.isRefreshing.Load():
-			err = g.device.runDeferred(ctx, func(ctx context.Context) error {
+			expectedBytes := min(int64(fetchBytes), int64(min(view.head-view.sequence, math.MaxUint32))*estimatedRecordBytes)
+			err = g.device.runDeferred(ctx, expectedBytes, func(ctx context.Context) error {
 				if !g.getView().needsRecords() || g.isRefreshing.Load() || len(g.getApplicableRecords()) > 0 {
 					return nil
 				}
@@ -34,7 +37,7 @@ func (g *group) followLog(ctx context.Context) (err error) {
 			})
 			fetchBytes = min(2*fetchBytes, foregroundFetchBytes/4)
 		case view.needsJoin():
-			err = g.device.runDeferred(ctx, g.join)
+			err = g.device.runDeferred(ctx, estimatedJoinBytes, g.join)
 		case view.needsRemoval():
 			err = g.update((*transaction).applyIndexedRemoval)
 		default:
@@ -195,6 +198,22 @@ func (g *group) ensureCurrent(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// compareHead reads the service's head, with at most one record, and reports whether the group is
+// active and has applied it.
+func (g *group) compareHead(ctx context.Context) (isCurrent bool, err error) {
+	if g.getView().status != statusActive {
+		return false, nil
+	}
+	defer g.schedule()
+	if err := g.fetchRecords(ctx, 1); err != nil {
+		return false, err
+	}
+	g.updateView(func(view *groupView) {
+		view.isUnverified, isCurrent = false, view.status == statusActive && !view.needsRecords()
+	})
+	return isCurrent, nil
 }
 
 // sync is ensureCurrent for the service's head.

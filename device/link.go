@@ -137,7 +137,7 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 	if err := d.activate(transition, response.GetRecord(), sequence); err != nil {
 		return err
 	}
-	err = runParallel(ctx, len(transfer.Groups), func(ctx context.Context, index int) error {
+	err = runParallel(ctx, len(transfer.Groups), maxParallelCalls, func(ctx context.Context, index int) error {
 		g := d.findGroup(GroupID(transfer.Groups[index].GroupID))
 		defer g.joinMutex.unlock()
 		defer g.schedule()

@@ -118,7 +118,7 @@ func (d *Device) claimAndCommit(ctx context.Context, id GroupID, users []string,
 		change.Add[index], err = d.claimKeyPackage(ctx, users[index], minCredentialEpochs[users[index]])
 		return err
 	}
-	if err := runParallel(ctx, len(users), claim); err != nil {
+	if err := runParallel(ctx, len(users), maxSmallCalls, claim); err != nil {
 		return Position{}, err
 	}
 	for {
@@ -168,7 +168,17 @@ func (d *Device) Sync(ctx context.Context) error {
 		return err
 	}
 	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().isMember() && !g.getView().needsJoin() })
-	err := runParallel(ctx, len(groups), func(ctx context.Context, index int) error {
+	isCurrent := make([]bool, len(groups))
+	if err := runParallel(ctx, len(groups), maxSmallCalls, func(ctx context.Context, index int) (err error) {
+		isCurrent[index], err = groups[index].compareHead(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
+	err := runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+		if isCurrent[index] {
+			return nil
+		}
 		if err := cmp.Or(d.SyncGroup(ctx, groups[index].id), d.writer.waitForCapacity(ctx)); !errors.Is(err, ErrNotMember) {
 			return err
 		}

@@ -64,11 +64,13 @@ func (r *refresher) getTimeSinceProgress() time.Duration {
 }
 
 // extendTransfer makes deferred work yield for duration, so that a reservation does not expire behind it.
-func (r *refresher) extendTransfer(duration time.Duration) {
+// end cancels that, unless another attempt has extended it further.
+func (r *refresher) extendTransfer(duration time.Duration) (end func()) {
 	endTime := int64(time.Since(processStart) + duration)
 	for previous := r.transferEndTime.Load(); previous < endTime && !r.transferEndTime.CompareAndSwap(previous, endTime); {
 		previous = r.transferEndTime.Load()
 	}
+	return func() { r.transferEndTime.CompareAndSwap(endTime, 0) }
 }
 
 func (r *refresher) beginWork() {
@@ -93,7 +95,7 @@ func (r *refresher) waitUntilIdle(ctx context.Context) error {
 		}
 		select {
 		case <-idle:
-		case <-time.After(remaining):
+		case <-time.After(min(remaining, refreshStallTimeout)):
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -156,12 +158,12 @@ func (d *Device) takeOverRefresh(ctx context.Context) error {
 func (g *group) refreshLeaf(ctx context.Context, releaseSlots func()) {
 	d, attemptCtx, failureCount := g.device, withPriority(ctx, priorityRefresh), 0
 	wasUnloaded := g.isUnloaded()
-	var result attemptResult
+	result, endTransfer := attemptResult{}, func() {}
 	d.retry(ctx, func(ctx context.Context) (err error) {
 		g.isRefreshing.Store(true)
 		for err == nil && d.refresher.isDue(g.getView()) {
 			reservedFor := time.Duration(result.conflict.GetReservedMs()) * time.Millisecond
-			d.refresher.extendTransfer(max(reservedFor, transferTimePerMember*time.Duration(g.getView().memberCount)))
+			endTransfer = d.refresher.extendTransfer(max(reservedFor, transferTimePerMember*time.Duration(g.getView().memberCount)))
 			if result, err = g.attemptRefresh(attemptCtx, result, failureCount < maxCommitFailures); result.conflict != nil {
 				attemptCtx = withRetryPriority(ctx)
 				releaseSlots()
@@ -177,6 +179,7 @@ func (g *group) refreshLeaf(ctx context.Context, releaseSlots func()) {
 		return err
 	})
 	d.refresher.recordProgress()
+	endTransfer()
 	// A state that was loaded only for the refresh is freed at once. followLog repeats a failure.
 	if wasUnloaded && len(g.getApplicableRecords()) > 0 && g.applyQueue(withPriority(ctx, priorityRetry)) == nil {
 		g.tryUnload(true)

@@ -34,7 +34,7 @@ type refreshWindows struct {
 }
 
 func newRefreshWindows() refreshWindows {
-	return refreshWindows{make(requestWindow, maxUnsentRefreshes), make(requestWindow, maxRefreshUploads), make(requestWindow, maxRefreshDownloads)}
+	return refreshWindows{newRequestWindow(maxUnsentRefreshes), newRequestWindow(maxRefreshUploads), newRequestWindow(maxRefreshDownloads)}
 }
 
 // dispatchRefreshes is the background work that starts the refresh of each stale leaf, in order. A
@@ -114,11 +114,11 @@ func (c *connection) startRefresh(g *group, revocationCount uint64) error {
 	if view := g.getView(); view.status == statusActive && g.getQueuedSequence() >= view.head {
 		window = c.refreshWindows.upload
 	}
-	releaseRequest, err := window.acquire(c.ctx)
+	releaseRequest, err := window.acquire(c.ctx, 1)
 	if err != nil {
 		return err
 	}
-	releaseUnsent, err := c.refreshWindows.unsent.acquire(c.ctx)
+	releaseUnsent, err := c.refreshWindows.unsent.acquire(c.ctx, 1)
 	if err != nil {
 		releaseRequest()
 		return err

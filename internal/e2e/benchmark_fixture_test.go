@@ -13,6 +13,7 @@ import (
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/link"
 )
 
 const measuredUser = "kofi"
@@ -70,6 +71,10 @@ func (f *benchmarkFixture) startMeasuredDevice(start fixture.StartFunc, name str
 	config := f.BuildConfig(measuredUser, name)
 	config.Store = mustGet(store.OpenSQLite(filepath.Join(f.Cluster.Directory(), name+".db"), make([]byte, store.KeyBytes)))
 	config.Shared, config.SelfUpdateInterval = nil, -1
+	if *roundTrip > 0 {
+		config.Client.Close()
+		config.Client = f.Dial(transport.Config{DialContext: link.New(*roundTrip, 50).DialContext})
+	}
 	config.HandleEvent = func(event device.Event) {
 		if event.Kind == device.EventMessage {
 			f.messageCount.Add(1)

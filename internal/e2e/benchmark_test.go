@@ -21,6 +21,7 @@ const failureDetectionDelay = 5 * time.Second
 
 var (
 	groupCounts  = flag.String("group-counts", "150,3000", "sizes of BenchmarkManyGroups")
+	roundTrip    = flag.Duration("round-trip", 0, "round trip of the measured device, whose link then has 50 Mbit/s")
 	memberCounts = flag.String("member-counts", "50,5000", "sizes of BenchmarkLargeGroup")
 )
 
@@ -75,7 +76,7 @@ func BenchmarkManyGroups(b *testing.B) {
 
 func (f *benchmarkFixture) measureReturn(phone *fixture.Device, groups []device.GroupID) {
 	f.measureOperation("sync", func(*testing.B) { mustSucceed(phone.Sync(f.ctx)) })
-	for _, messageCount := range []int{1, 50000} {
+	for _, messageCount := range []int{1, 5000, 50000} {
 		f.measureOperation(fmt.Sprintf("reconnect_and_read_%d", messageCount), func(b *testing.B) {
 			var expected int64
 			runUntimed(b, func() {
