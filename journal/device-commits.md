@@ -47,4 +47,5 @@ read that group's backlog.
   carries the key (34 bytes), about 16 members verify it, and one that finds it wrong commits. That commit yields to
   reservations like any other. If no member repairs it first, a resync still completes the revocation.
 - **An unusable join moved the cursor without a gap**, so the messages of the memberships before it vanished. No directed
-  test had both. `TestRandomDeviceLifecycles` found it in 2 of its first 12 seeds. The cursor now stays.
+  test had both. `TestRandomDeviceLifecycles` found it in 2 of its first 12 seeds. The cursor now stays, and 300
+  seeds then passed (`go test ./internal/e2e -run RandomDevice -first-seed N -seed-count M`).
