@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"testing"
 	"time"
 
@@ -35,10 +36,17 @@ func (s *scenario) enrolUsers(count int) (devices []*fixture.Device, users []str
 	return devices, users
 }
 
-// Each commit of the full-size group has 411 KB, which takes the phone 1.6 s to send or receive.
+// The commits of the smaller group are pushed. Those of the larger, with 411 KB, must be fetched.
 func TestBlankTreeOnSlowLinkCannotStarveRefresh(t *testing.T) {
-	s := newScenario(t, &localcluster.Options{})
-	memberCount := selectSize(5000, 250)
+	for _, memberCount := range []int{250, 5000}[:selectSize(2, 1)] {
+		t.Run(fmt.Sprint("members=", memberCount), func(t *testing.T) {
+			newScenario(t, &localcluster.Options{}).verifyRefreshOfBlankTree(memberCount)
+		})
+	}
+}
+
+// verifyRefreshOfBlankTree uses a link on which one commit takes 1.6 s.
+func (s *scenario) verifyRefreshOfBlankTree(memberCount int) {
 	members, users := s.enrolUsers(memberCount - 2)
 	for _, member := range members {
 		member.Disconnect()
