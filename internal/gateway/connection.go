@@ -32,7 +32,7 @@ var (
 type Stream interface {
 	// ReadFrame returns the next ClientFrame, which the gateway may retain.
 	ReadFrame() ([]byte, error)
-	// WriteFrame takes ownership of a ServerFrame. It blocks while the client does not read.
+	// WriteFrame writes a ServerFrame and must not retain it. It blocks while the client does not read.
 	WriteFrame([]byte) error
 	// Abort is called once. It makes blocked and later calls fail.
 	Abort(cause error)

@@ -28,11 +28,12 @@ import (
 )
 
 var (
-	deviceCount     = flag.Int("devices", 10_000, "connections of BenchmarkDelivery")
-	gatewayCount    = flag.Int("gateways", 16, "gateways that share each group's online devices")
-	deliveryRate    = flag.Float64("rate", 2.8, "deliveries per second and device")
-	benchmarkDelay  = flag.Duration("push-delay", 180*time.Millisecond, "Config.MaxPushDelay")
-	deliveryProfile = flag.String("delivery-profile", "", "file for the CPU profile of the measured phase")
+	deviceCount          = flag.Int("devices", 10_000, "devices of the gateway")
+	devicesPerConnection = flag.Int("devices-per-connection", 1, "devices that share a connection in BenchmarkDelivery")
+	gatewayCount         = flag.Int("gateways", 16, "gateways that share each group's online devices")
+	deliveryRate         = flag.Float64("rate", 2.8, "deliveries per second and device")
+	benchmarkDelay       = flag.Duration("push-delay", 180*time.Millisecond, "Config.MaxPushDelay")
+	deliveryProfile      = flag.String("delivery-profile", "", "file for the CPU profile of the measured phase")
 )
 
 const (
@@ -111,12 +112,17 @@ func runBenchmarkClients(e endpoint) error {
 	var mutex sync.Mutex
 	var latencies []time.Duration
 	var setup errgroup.Group
-	setup.SetLimit(64)
-	for device, groups := range listGroupsOfDevices(planGroups()) {
+	setup.SetLimit(max(8, 64 / *devicesPerConnection))
+	groupsOfDevice := listGroupsOfDevices(planGroups())
+	for first := 0; first < *deviceCount; first += *devicesPerConnection {
+		groupsOfUser := map[string][]groupID{}
+		for device := first; device < min(first+*devicesPerConnection, *deviceCount); device++ {
+			groupsOfUser[fmt.Sprint(device)] = groupsOfDevice[device]
+		}
 		setup.Go(func() error {
 			client, err := e.dialServer(context.Background())
 			if err == nil {
-				err = client.openSession(fmt.Sprint(device), groups)
+				err = client.openSessions(groupsOfUser)
 				go client.receiveRecords(func(record *korvelv1.Record) {
 					mutex.Lock()
 					defer mutex.Unlock()
@@ -140,15 +146,15 @@ func runBenchmarkClients(e endpoint) error {
 func (c *networkClient) receiveRecords(handle func(*korvelv1.Record)) {
 	for frame := new(korvelv1.ServerFrame); c.readFrame(frame) == nil; frame.Reset() {
 		for _, update := range frame.GroupUpdates {
-			for _, record := range update.Records {
+			for _, record := range slices.Repeat(update.Records, len(update.SessionIds)) {
 				handle(record)
 			}
 		}
 	}
 }
 
-// BenchmarkDelivery measures one gateway of a cluster at the traffic of workloads/peak.toml. Each
-// device has its own TLS connection from another process. The figures include the Publisher and the
+// BenchmarkDelivery measures one gateway of a cluster at the traffic of workloads/peak.toml. The
+// devices connect over TLS from another process. The figures include the Publisher and the
 // model that generates the records, but neither replication nor storage. Run it with -benchtime 1x.
 func BenchmarkDelivery(b *testing.B) {
 	for _, transport := range transportNames {

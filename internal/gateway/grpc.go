@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -88,7 +89,9 @@ func (s *grpcStream) ReadFrame() ([]byte, error) {
 	})
 }
 
-func (s *grpcStream) WriteFrame(frame []byte) error { return s.stream.SendMsg((*encodedFrame)(&frame)) }
+func (s *grpcStream) WriteFrame(frame []byte) error {
+	return s.stream.SendMsg(new(encodedFrame(bytes.Clone(frame)))) // gRPC writes it later
+}
 
 // encodedFrame passes through korvelv1.Codec unchanged.
 type encodedFrame []byte

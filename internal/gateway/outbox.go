@@ -98,10 +98,7 @@ func (o *outbox) appendField(number protowire.Number, body, suffix []byte) {
 		o.endFrameLocked()
 	}
 	previousSize := len(o.frame)
-	// append would grow a batch by a quarter at a time, and copy it at each step.
-	if size := previousSize + len(body) + len(suffix) + maxFieldHeaderBytes; size > cap(o.frame) {
-		o.frame = append(make([]byte, 0, max(size, min(4*previousSize, targetFrameBytes))), o.frame...)
-	}
+	o.frame = growFrame(o.frame, previousSize+len(body)+len(suffix)+maxFieldHeaderBytes)
 	o.frame = appendMessageField(o.frame, number, body, suffix)
 	o.addBytes(len(o.frame) - previousSize)
 }
@@ -216,6 +213,7 @@ func (o *outbox) writeFrames() {
 			o.close()
 		}
 		o.addBytes(-len(frame))
+		releaseFrame(frame)
 	}
 }
 

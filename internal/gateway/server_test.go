@@ -82,18 +82,23 @@ func dialGRPC(ctx context.Context, address string, config *tls.Config) (*network
 	}, err
 }
 
-// openSession authenticates as user and subscribes to groups.
-func (c *networkClient) openSession(user string, groups []groupID) error {
+// openSessions authenticates as each user and subscribes to its groups.
+func (c *networkClient) openSessions(groupsOfUser map[string][]groupID) error {
 	var frame korvelv1.ServerFrame
 	if err := c.readFrame(&frame); err != nil {
 		return err
 	}
-	_, key, _ := ed25519.GenerateKey(nil)
-	subscribe := buildSubscribe(groups...)
-	for _, cursor := range subscribe.GetSubscribe().Groups {
-		cursor.Sequence = 1
+	var requests []*korvelv1.Request
+	for user, groups := range groupsOfUser {
+		_, key, _ := ed25519.GenerateKey(nil)
+		authenticate, subscribe := buildAuthentication(frame.Hello.Challenge, user, key), buildSubscribe(groups...)
+		for _, cursor := range subscribe.GetSubscribe().Groups {
+			cursor.Sequence = 1
+		}
+		authenticate.SessionId, subscribe.SessionId = uint32(len(requests)), uint32(len(requests))
+		requests = append(requests, authenticate, subscribe)
 	}
-	return c.callAll(buildAuthentication(frame.Hello.Challenge, user, key), subscribe)
+	return c.callAll(requests...)
 }
 
 // callAll sends requests in one frame and returns the first refusal.
@@ -114,7 +119,7 @@ func (c *networkClient) callAll(requests ...*korvelv1.Request) error {
 func connectNetworkClient(t *testing.T, e endpoint) *networkClient {
 	client, err := e.dialServer(t.Context())
 	if err == nil {
-		err = client.openSession("kofi", []groupID{testGroup})
+		err = client.openSessions(map[string][]groupID{"kofi": {testGroup}})
 	}
 	if err != nil {
 		t.Fatal(err)
