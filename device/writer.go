@@ -33,7 +33,7 @@ const (
 	// A batch that nobody waits for collects changes for writeDelayFactor times the duration of the
 	// previous write, which bounds the device's share of the disk's time.
 	writeDelayFactor = 10
-	minWriteDelay    = 200 * time.Millisecond
+	minWriteDelay    = time.Second
 	maxWriteDelay    = 5 * time.Second
 )
 
