@@ -102,8 +102,7 @@ func (c *Client) maintainConnection() {
 	var congestionEnd time.Time
 	for ; c.ctx.Err() == nil; c.waitForSession() {
 		conn := newConnection(c.ctx)
-		// If several nodes in a row are isolated, the whole cluster is unavailable.
-		conn.leavesIsolatedNode = isolatedCount < min(len(nodes.addresses)-1, maxIsolatedCount)
+		conn.minUptime = computeMinUptime(isolatedCount, len(nodes.addresses))
 		conn.notificationsOnly = time.Now().Before(congestionEnd)
 		err := conn.open(c.config, nodes, readTimeout)
 		start := time.Now()

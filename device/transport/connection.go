@@ -25,7 +25,9 @@ type connection struct {
 	health  health
 	wake    chan struct{}
 
-	leavesIsolatedNode, notificationsOnly bool
+	// minUptime is the uptime before which an Isolation does not end the connection.
+	minUptime         time.Duration
+	notificationsOnly bool
 
 	mutex         sync.Mutex
 	lastRequestID uint64
@@ -82,7 +84,7 @@ func (c *connection) openStream(config Config, socket net.Conn) (err error) {
 
 func (c *connection) receiveFrame() (*korvelv1.ServerFrame, error) {
 	frame, err := c.stream.Recv()
-	if err == nil && frame.Isolation != nil && c.leavesIsolatedNode {
+	if err == nil && frame.Isolation != nil && time.Duration(c.health.uptime.Load()) >= c.minUptime {
 		return nil, errNodeIsolated
 	}
 	return frame, err

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,18 @@ var (
 	errNodeIsolated    = errors.New("the node reaches no shard")
 	errNodeUnavailable = errors.New("the node answers every request as unavailable")
 )
+
+// computeMinUptime returns connection.minUptime after isolatedCount isolated nodes in a row. Several
+// mean that the whole cluster is unavailable, so the client stays on the next node until a later outage.
+func computeMinUptime(isolatedCount, nodeCount int) time.Duration {
+	switch {
+	case nodeCount == 1:
+		return math.MaxInt64
+	case isolatedCount >= min(nodeCount-1, maxIsolatedCount):
+		return unavailableTimeout
+	}
+	return 0
+}
 
 // health holds what a connection has observed since the last check.
 type health struct {
