@@ -27,7 +27,7 @@ func limitResources() {
 	if memory, err := mem.VirtualMemory(); err == nil && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(memoryLimitFraction * float64(memory.Total)))
 	}
-	if err := priority.LowerPriority(niceIncrement); err != nil {
+	if err := priority.SetNiceIncrement(os.Getpid(), niceIncrement); err != nil {
 		fmt.Fprintln(os.Stderr, "korvel-sim: keeping the normal CPU priority:", err)
 	}
 }

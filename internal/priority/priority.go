@@ -28,11 +28,14 @@ func runOnStarterThread(call func() error) error {
 	return <-result
 }
 
-// StartCommand is command.Start at the priority that this process had before LowerPriority.
+// StartCommand is command.Start at the priority that this process had before SetNiceIncrement.
 func StartCommand(command *exec.Cmd) error { return runOnStarterThread(command.Start) }
 
-// LowerPriority raises the nice value of this process by increment. It does nothing except on Linux,
-// where each thread has a value of its own.
-func LowerPriority(increment int) error {
-	return runOnStarterThread(func() error { return reniceOtherThreads(increment) })
+// SetNiceIncrement sets the nice value of this process, or of one that it started, to its original
+// plus increment. It does nothing except on Linux, where each thread has a value of its own.
+func SetNiceIncrement(processID, increment int) error {
+	return runOnStarterThread(func() error { return reniceOtherThreads(processID, increment) })
 }
+
+// CanRaisePriority reports whether this process has the privilege to reduce an increment again.
+var CanRaisePriority = sync.OnceValue(func() bool { return runOnStarterThread(verifyPrivilege) == nil })

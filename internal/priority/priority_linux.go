@@ -2,23 +2,35 @@ package priority
 
 import (
 	"errors"
-	"os"
 	"syscall"
 
 	"github.com/prometheus/procfs"
 )
 
+// getNiceValue reads the calling thread's value if threadID is zero.
+func getNiceValue(threadID int) (int, error) {
+	inverted, err := syscall.Getpriority(syscall.PRIO_PROCESS, threadID)
+	return 20 - inverted, err
+}
+
+func verifyPrivilege() error {
+	own, err := getNiceValue(0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(syscall.Setpriority(syscall.PRIO_PROCESS, 0, own-1), syscall.Setpriority(syscall.PRIO_PROCESS, 0, own))
+}
+
 // reniceOtherThreads repeats until no thread is left, since a new one inherits its creator's value.
-func reniceOtherThreads(increment int) error {
-	// The system call returns 20 minus the nice value of the calling thread.
-	inverted, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0)
+func reniceOtherThreads(processID, increment int) error {
+	own, err := getNiceValue(0)
 	if err != nil {
 		return err
 	}
 	isHandled := map[int]bool{syscall.Gettid(): true}
 	for handledCount := 0; handledCount < len(isHandled); {
 		handledCount = len(isHandled)
-		threads, err := procfs.AllThreads(os.Getpid())
+		threads, err := procfs.AllThreads(processID)
 		if err != nil {
 			return err
 		}
@@ -27,7 +39,7 @@ func reniceOtherThreads(increment int) error {
 				continue
 			}
 			isHandled[thread.PID] = true
-			if err := syscall.Setpriority(syscall.PRIO_PROCESS, thread.PID, 20-inverted+increment); err != nil && !errors.Is(err, syscall.ESRCH) {
+			if err := syscall.Setpriority(syscall.PRIO_PROCESS, thread.PID, own+increment); err != nil && !errors.Is(err, syscall.ESRCH) {
 				return err
 			}
 		}

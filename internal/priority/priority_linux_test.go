@@ -1,24 +1,24 @@
 package priority
 
 import (
+	"os"
 	"os/exec"
-	"syscall"
 	"testing"
 )
 
 func readNiceValue(t *testing.T, threadID int) int {
 	t.Helper()
-	inverted, err := syscall.Getpriority(syscall.PRIO_PROCESS, threadID)
+	value, err := getNiceValue(threadID)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return 20 - inverted
+	return value
 }
 
 func TestChildKeepsTheOriginalPriority(t *testing.T) {
 	const maxNiceValue = 19
 	original, child := readNiceValue(t, 0), exec.CommandContext(t.Context(), "sleep", "60")
-	if err := LowerPriority(3); err != nil {
+	if err := SetNiceIncrement(os.Getpid(), 3); err != nil {
 		t.Fatal(err)
 	}
 	if err := StartCommand(child); err != nil {

@@ -2,4 +2,6 @@
 
 package priority
 
-func reniceOtherThreads(int) error { return nil }
+func verifyPrivilege() error { return nil }
+
+func reniceOtherThreads(int, int) error { return nil }

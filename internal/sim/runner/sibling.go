@@ -14,12 +14,16 @@ import (
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/priority"
 	"korvel.example/korvel/internal/sim/sibling"
 	"korvel.example/korvel/internal/sim/workload"
 )
 
 // restoredGroupStride makes a restored sibling commit in 2% of its groups after its backup.
 const restoredGroupStride = 50
+
+// idleNiceIncrement leaves an idle sibling 3% of a core that a refreshing one needs.
+const idleNiceIncrement = 15
 
 // siblingDevice is a surviving device of a revoked user. Set-up runs it in the worker's process on
 // its SQLite store; afterwards it runs only in a process of its own.
@@ -179,6 +183,18 @@ func (r *revocation) startSibling(ctx context.Context, s *siblingDevice) error {
 	process, err := sibling.Start(ctx, s.config, r.worker.logFile, s, func(status sibling.Status) { r.handleStatus(status.Time, status.Revocation) })
 	s.process.Store(process)
 	return err
+}
+
+// setSiblingNiceIncrement acts only on a worker that is reserved for siblings. Each stands for a device
+// with cores of its own, so other users' siblings should not slow its refresh.
+func (r *revocation) setSiblingNiceIncrement(increment int) {
+	for _, s := range r.siblings {
+		if process := s.getLiveProcess(); process != nil && r.worker.Workers.SiblingCount > 0 && priority.CanRaisePriority() {
+			if err := process.SetNiceIncrement(increment); err != nil {
+				r.worker.logger.Warn("setting a sibling's priority failed", "device", s.index, "error", err)
+			}
+		}
+	}
 }
 
 func (r *revocation) stopSibling(s *siblingDevice) {

@@ -120,6 +120,11 @@ func (p *Process) SyncState(ctx context.Context) (State, error) {
 	return callService[State](ctx, p, "SyncState", true)
 }
 
+// SetNiceIncrement is priority.SetNiceIncrement.
+func (p *Process) SetNiceIncrement(increment int) error {
+	return priority.SetNiceIncrement(p.command.Process.Pid, increment)
+}
+
 // Kill sends SIGKILL and does not wait.
 func (p *Process) Kill() error {
 	p.isKilled.Store(true)
