@@ -110,7 +110,7 @@ func (a *Admitter) DecodeEpoch(stored *StoredEpoch) (*Epoch, error) {
 func encodeTree(previous, next *Epoch) ([]byte, error) {
 	const snapshotBytesPerMember = 560
 	tree := next.Public.Tree()
-	if previous != nil {
+	if previous != nil && !isBulkAddition(previous.Public.Tree(), tree) {
 		level := computeDeltaLevel(next.Public.Epoch() - previous.Row.CheckpointEpoch)
 		delta, err := tree.MarshalDelta(previous.bases[level])
 		growth := snapshotBytesPerMember * (tree.MemberCount() - previous.Public.Tree().MemberCount())
@@ -124,6 +124,12 @@ func encodeTree(previous, next *Epoch) ([]byte, error) {
 	next.Row.CheckpointEpoch, next.Row.DeltaBudget = next.Public.Epoch(), int64(len(snapshot))
 	next.bases.recordTree(tree, computeDeltaLevel(0))
 	return snapshot, err
+}
+
+// isBulkAddition reports whether a snapshot, which is decoded lazily, is hardly larger than the delta.
+func isBulkAddition(previous, next *mls.Tree) bool {
+	const minGrowthFactor = 16
+	return next.MemberCount() >= minGrowthFactor*previous.MemberCount()
 }
 
 // MarshalPrunedTree encodes the part of the tree that user needs to commit externally.
