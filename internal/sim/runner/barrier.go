@@ -84,7 +84,7 @@ func (w *worker) joinBarrier(ctx context.Context) (err error) {
 	b := &barrier{group: w.buildGroupID(barrierGroup + w.getBarrierIndex()), changed: make(chan struct{}, 1), arrivalTimes: map[int][]int64{}}
 	name := w.formatWorkerName(w.WorkerIndex)
 	config := device.Config{
-		User: name, Name: "barrier", Client: w.dialClients(1)[0], SignIn: sibling.BuildSignIn(w.profile, name),
+		User: name, Name: "barrier", Client: w.dialClients(1, false)[0], SignIn: sibling.BuildSignIn(w.profile, name),
 		SelfUpdateInterval: -1, DeliverOwnMessages: true, HandleEvent: b.handleEvent,
 	}
 	err = w.retryCall(ctx, func() (err error) {

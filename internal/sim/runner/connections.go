@@ -16,12 +16,20 @@ const (
 	// A node pushes each commit once to every connection that has a member, and the commits of set-up
 	// are large. Set-up therefore uses only as many connections as a node's limit on sessions requires.
 	devicesPerSetupConnection = 14_000
+	// With this many workers for each node, consecutive ones use the same node in set-up. It then
+	// relays the commits of one organization instead of all.
+	minWorkersPerSetupNode = 10
 )
 
 // dialClients spreads the connections of all workers evenly over the nodes. They last until the run ends.
-func (w *worker) dialClients(count int) (clients []*transport.Client) {
+func (w *worker) dialClients(count int, isSetup bool) (clients []*transport.Client) {
+	addresses := w.profile.Addresses
 	for index := range count {
-		clients = append(clients, w.dialClient(w.profile.Addresses, w.WorkerIndex*count+index))
+		preferredIndex := w.WorkerIndex*count + index
+		if isSetup && w.Workers.Count >= minWorkersPerSetupNode*len(addresses) {
+			preferredIndex = w.WorkerIndex * len(addresses) / w.Workers.Count
+		}
+		clients = append(clients, w.dialClient(addresses, preferredIndex))
 	}
 	w.sharedClients = append(w.sharedClients, clients...)
 	return clients
@@ -65,7 +73,7 @@ func (w *worker) observeAttempt(attempt transport.Attempt) {
 
 func (w *worker) dialSetupClients() {
 	connected := w.listDevices(func(d *simulatedDevice) bool { return d.isOnline || d == w.getFirstDevice(d.user) })
-	w.setupClients = w.dialClients(1 + len(connected)/devicesPerSetupConnection)
+	w.setupClients = w.dialClients(1+len(connected)/devicesPerSetupConnection, true)
 	if len(w.revocations) > 0 {
 		for _, address := range w.profile.Addresses {
 			w.nodeClients = append(w.nodeClients, w.dialClient([]string{address}, 0))
@@ -76,7 +84,7 @@ func (w *worker) dialSetupClients() {
 // spreadDevices moves the online devices to the connections of the measured phase, and syncs them.
 func (w *worker) spreadDevices(ctx context.Context) error {
 	devices, round := w.listOnlineDevices(), &syncRound{}
-	clients := w.dialClients(max(len(devices)/devicesPerConnection, minConnectionsPerNode*len(w.profile.Addresses)/w.Workers.Count, 1))
+	clients := w.dialClients(max(len(devices)/devicesPerConnection, minConnectionsPerNode*len(w.profile.Addresses)/w.Workers.Count, 1), false)
 	return runStep(ctx, w, "reconnect and sync devices", syncTasksPerCore, devices, func(ctx context.Context, d *simulatedDevice) error {
 		d.Disconnect()
 		if err := d.SetClient(clients[d.index%len(clients)]); err != nil {
