@@ -135,6 +135,30 @@ func TestLowOrderKeyIsRefused(t *testing.T) {
 	}
 }
 
+// The group's leader leaves the signatures of a KeyPackage to the account of its user.
+func TestAddOfForgedKeyPackageIsRefused(t *testing.T) {
+	h := newHarness(t)
+	laptop := h.enrolUser()
+	c := h.stealDevice(laptop, h.createGroup(laptop, h.enrolUser()))
+	claimed, err := h.enrolUser().ClaimKeyPackage(c.ctx, h.enrolUser().User())
+	c.requireNoError(err)
+	config := *c.Config
+	config.SkipsKeyPackageSignatures, config.Cache = true, nil
+	group := c.replaceSecret(&config, c.Groups[c.group].Group, func(*mls.MemberSecrets) {})
+	for index := range 2 {
+		forged, err := mls.ParseKeyPackage(bytes.Clone(claimed.Data))
+		c.requireNoError(err)
+		[][]byte{forged.Signature, forged.Leaf.Signature}[index][0] ^= 1
+		result, err := group.Commit(mls.CommitOptions{Proposals: []*mls.Proposal{mls.NewAddProposal(forged)}, OmitPath: true})
+		c.requireNoError(err)
+		request := &korvelv1.CommitRequest{Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal(), Welcome: (&mls.Message{Welcome: result.Welcome}).Marshal()}
+		err = getError(c.session.Call(c.ctx, &korvelv1.Request{GroupId: c.group[:], Body: &korvelv1.Request_Commit{Commit: request}}))
+		if korvelv1.GetErrorCode(err) != korvelv1.Error_KEY_PACKAGE_REJECTED {
+			t.Errorf("signature %d: error is %v, expected KEY_PACKAGE_REJECTED", index, err)
+		}
+	}
+}
+
 // expireAccountLog makes the service delete the records that an offline sibling has not read.
 func (c *compromisedDevice) expireAccountLog() {
 	const maxLogRecords = 4096

@@ -21,6 +21,48 @@ in a tree with a blank interior:
 A key for each tree node would make a cold load logarithmic too. It was not built: it multiplies the
 keys of every commit by the tree's depth, to save at most 3.4 ms once for each cache miss.
 
+### Bounding the rows of a cold load
+
+One delta for each epoch left up to 650 rows between the snapshots of a 2,000-member group (by
+calculation), each in another block. Every 16th delta now spans 16 epochs and every 256th spans 256,
+so a load reads the snapshot and at most 15 rows for each level (`TestLoadingAnEpochReadsFewRows`). The
+number of reads is logarithmic; the bytes, read sequentially, are still linear in the group's size.
+
+Writing no snapshot for a growing tree first made a cold commit in 5,000 members take 15 ms: a delta
+is decoded and indexed eagerly, a snapshot lazily. A commit that multiplies the size by 16 now writes a
+snapshot. Cached and cold admission then take 96 and 104 µs for 2 members, 129 and 192 µs for 50, 321
+and 569 µs for 500, and 2.0 and 4.5 ms for 5,000 (one run).
+
+## The cache of heads and members
+
+On separate machines at a quarter of peak traffic, reading member rows took 13.5% of a node's CPU,
+over half of it for subscriptions. Those reads held the lock that excludes Apply. There were three faults:
+the budget was divided by the cluster's shards instead of the node's, only users who had sent were
+cached, and reads never filled the cache.
+
+Every replica now keeps the head and the hashes of all members of a group, in about 450 bytes for a mean
+group of 12 (heap profile). Sends, subscriptions and the authorization of most fetches read nothing. Only the cache
+lookup excludes Apply; a miss reads a snapshot, and its result is cached if no eviction happened meanwhile.
+Subscriptions fell from 7.7% of the CPU in that profile to 1.0% in a local run with the same ratio of
+reconnects to messages. Total CPU in that lightly loaded local run did not change (24.9 against 25.1 s, one run
+each): system calls dominate it.
+
+Not built: sending the leader's view of an uncached group with the command, so that no replica reads it
+in Apply. Each replica still makes three reads for the first message of such a group, which matters
+after a restart and when a node's groups exceed its cache. Blocks of 4 KB instead of 16 KB gained
+nothing at 2.2 million memberships (30.4 against 27.8 CPU-seconds for the same requests, one run each).
+
+A message more than 2,048 records behind made the leader read all those records to look for a
+duplicate, so a backlog in one group sustained itself. The cache now keeps 4-byte fingerprints for at
+least twice the longest lag that it has seen, up to 65,536 records, and the leader searches those.
+
+## Bars of groups that are never created
+
+The next epoch deletes a group's bars, so those of a refused creation stayed for ever. Deleting them
+after a delay is not enough for I5: a delayed reply to `ResolveJoin` could close the intent of a later
+copy of the same request. The intent of a creation therefore includes the shard's clock, and Apply
+refuses a creation whose clock has passed the retention cutoff. The bars expire with the records.
+
 ## The clock of retention
 
 Dating records by the wall clock would let one forward jump on a leader delete acknowledged messages

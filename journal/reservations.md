@@ -55,6 +55,25 @@ second from 400 users, with 10 revocations of 100 groups each. Three alternating
 | Before | 12.5 s, 15.7 s, 46.0 s | 597, 570, 598 |
 | After | 4.7 s, 4.8 s, 3.6 s | 637, 635, 512 |
 
+## Ordinary commits in busy groups
+
+Ordinary commits in groups with 20 commits a second waited for up to 27 s, because each loser
+retried after a random backoff and could lose again. The leader now parks the losers and gives them
+the epoch in order of arrival. A first turn holds back only the other losers: a new commit that wins
+meanwhile is throughput gained, and a turn that is never used stalls no new commit. A second turn is exclusive.
+
+Acknowledgement p99 in the simulator, in three alternating runs on four cores. Both versions cap the
+device's backoff at 100 ms.
+
+| One group | No queue | Queue |
+|---|---|---|
+| 300 members, 20 commits/s, 6 ms for each attempt | 29, 24, 29 ms | 54, 32, 27 ms |
+| 30 members, 200 commits/s, 80% of capacity | 4,194, 573, 639 ms | 107, 50, 80 ms |
+| 30 members, 400 commits/s offered | 11.5, 8.7, 11.3 s at 234-277 a second | 10.0, 8.9, 10.0 s at 252-264 a second |
+
+A group accepts one commit for each turnaround of a device, so 20 a second need a turnaround well
+below 50 ms. No order helps beyond that.
+
 ## Other users' latency during a revocation
 
 The simulator reports an acknowledgement p99 of seconds during a revocation of 3,000 groups. The guess

@@ -170,7 +170,7 @@ func (s *service) serveDevice(request shard.Request) {
 }
 
 // growStack allocates at once the stack that a request needs. Doubling it several times in the
-// middle of storage calls takes 5% of a node's CPU.
+// middle of storage calls copies many frames.
 //
 //go:noinline
 func growStack(index int) byte {
