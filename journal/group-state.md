@@ -47,6 +47,10 @@ Subscriptions fell from 7.7% of the CPU in that profile to 1.0% in a local run w
 reconnects to messages. Total CPU in that lightly loaded local run did not change (24.9 against 25.1 s, one run
 each): system calls dominate it.
 
+A larger tree cache is harmful. With 768 MiB of decoded trees, a garbage collection took 0.3 to 1.1 s
+and 8% of four cores; with 128 MiB, 47 to 157 ms and 4% (`benchmarks/state`, 900,000 memberships, one
+run each). Trees therefore get at most 128 MiB.
+
 Not built: sending the leader's view of an uncached group with the command, so that no replica reads it
 in Apply. Each replica still makes three reads for the first message of such a group, which matters
 after a restart and when a node's groups exceed its cache. Blocks of 4 KB instead of 16 KB gained

@@ -27,6 +27,9 @@ const (
 	DefaultCacheBytes = 512 << 20
 )
 
+// maxTreeCacheBytes keeps garbage collections short: decoded trees have most of the heap's pointers.
+const maxTreeCacheBytes = 128 << 20
+
 // Config is shared by the group shards of one node.
 type Config struct {
 	IssuerKeys group.CredentialVerifier
@@ -36,11 +39,13 @@ type Config struct {
 	Publish func(shard.ID, []*servicepb.GroupEvent)
 	// Retention is the minimum time for which a record is kept.
 	Retention time.Duration
-	// CacheBytes bounds the node's caches: three quarters for log heads and members, and the
-	// rest for ratchet trees.
+	// CacheBytes bounds the node's caches: a quarter, up to maxTreeCacheBytes, for ratchet trees,
+	// and the rest for log heads and members.
 	CacheBytes int
 	Logger     *slog.Logger
 }
+
+func (c *Config) getTreeCacheBytes() int { return min(c.CacheBytes/4, maxTreeCacheBytes) }
 
 // node is the state that the group shards of one node share.
 type node struct {
@@ -72,7 +77,7 @@ func NewFactory(config Config) shard.ServiceFactory {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	shared := &node{
 		config: config, replicaCount: new(atomic.Int64), admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
-		epochs:         &epochCache{entries: group.NewCache[*group.Epoch](config.CacheBytes / 4)},
+		epochs:         &epochCache{entries: group.NewCache[*group.Epoch](config.getTreeCacheBytes())},
 		refreshWorkers: newWorkerLimit(refreshQueueTimeout), headWorkers: newWorkerLimit(refreshQueueTimeout), fetchWorkers: newWorkerLimit(refreshQueueTimeout),
 		ordinaryWorkers: newWorkerLimit(ordinaryQueueTimeout), scanWorkers: newWorkerLimit(ordinaryQueueTimeout),
 	}
@@ -84,7 +89,7 @@ func NewFactory(config Config) shard.ServiceFactory {
 // newMachine returns a state machine with an equal share of the cache.
 func (n *node) newMachine() *group.Machine {
 	n.replicaCount.Add(1)
-	machine := group.NewMachine(func() int { return n.config.CacheBytes / 4 * 3 / int(n.replicaCount.Load()) })
+	machine := group.NewMachine(func() int { return (n.config.CacheBytes - n.config.getTreeCacheBytes()) / int(n.replicaCount.Load()) })
 	runtime.AddCleanup(machine, func(count *atomic.Int64) { count.Add(-1) }, n.replicaCount)
 	return machine
 }
