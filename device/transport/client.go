@@ -100,9 +100,11 @@ func (c *Client) maintainConnection() {
 	nodes, readTimeout := newDialer(c.config), minReadTimeout
 	failureCount, isolatedCount := 0, 0
 	var congestionEnd time.Time
+	var minUnavailableUptime time.Duration
 	for ; c.ctx.Err() == nil; c.waitForSession() {
 		conn := newConnection(c.ctx)
 		conn.minUptime = computeMinUptime(isolatedCount, len(nodes.addresses))
+		conn.minUnavailableUptime = minUnavailableUptime
 		conn.notificationsOnly = time.Now().Before(congestionEnd)
 		err := conn.open(c.config, nodes, readTimeout)
 		start := time.Now()
@@ -114,13 +116,16 @@ func (c *Client) maintainConnection() {
 			failureCount, isolatedCount = 0, 0
 		}
 		if time.Since(start) > 2*maxReadTimeout {
-			readTimeout = minReadTimeout
+			readTimeout, minUnavailableUptime = minReadTimeout, 0
 		}
 		if errors.Is(err, errReadTimeout) {
 			// The cause may be a slow link instead of a failed node.
 			readTimeout = min(readTimeout*3/2, maxReadTimeout)
 		} else if errors.Is(err, errNodeIsolated) {
 			isolatedCount++
+		} else if errors.Is(err, errNodeUnavailable) {
+			// If every node refuses, reconnecting only adds to their load.
+			minUnavailableUptime = min(2*(minUnavailableUptime+unavailableTimeout), maxReadTimeout)
 		} else if errors.Is(err, errPushCongestion) {
 			congestionEnd = time.Now().Add(congestionDuration)
 		}

@@ -25,7 +25,9 @@ type connection struct {
 	health  health
 	wake    chan struct{}
 
-	// minUptime is the uptime before which an Isolation does not end the connection.
+	// minUnavailableUptime is the uptime before which refusals do not end the connection.
+	minUnavailableUptime time.Duration
+	// minUptime is the same for an Isolation.
 	minUptime         time.Duration
 	notificationsOnly bool
 

@@ -27,7 +27,7 @@ const (
 
 var (
 	errReadTimeout     = errors.New("read timeout")
-	errNodeIsolated    = errors.New("the node reaches no shard")
+	errNodeIsolated    = errors.New("the node is cut off from its peers")
 	errNodeUnavailable = errors.New("the node answers every request as unavailable")
 )
 
@@ -99,7 +99,7 @@ func (c *connection) monitorHealth(readTimeout time.Duration) {
 		switch hasRefused := c.health.hasRefused.Swap(false); {
 		case c.health.hasServed.Swap(false):
 			unavailableFor = 0
-		case hasRefused && unavailableFor >= unavailableTimeout:
+		case hasRefused && unavailableFor >= unavailableTimeout && time.Duration(c.health.uptime.Load()) >= c.minUnavailableUptime:
 			c.cancel(errNodeUnavailable)
 		case hasRefused || unavailableFor > 0:
 			unavailableFor += healthInterval

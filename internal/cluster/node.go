@@ -143,6 +143,9 @@ func (n *Node) resolveAddress(id shard.NodeID, announced string) string {
 // Router returns the node's router.
 func (n *Node) Router() shard.Router { return n.router }
 
+// IsIsolated reports whether the node is cut off from most of its peers.
+func (n *Node) IsIsolated() bool { return n.transport.IsIsolated() }
+
 // Pacer returns the pacer that batches the node's work.
 func (n *Node) Pacer() *pacing.Pacer { return n.transport.Pacer() }
 

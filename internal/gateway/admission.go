@@ -61,8 +61,8 @@ type admission struct {
 	seed     maphash.Seed
 	node     usage
 	groups   [groupBucketCount]usage
-	// Authentications and subscriptions together have the budget of one shard, and so do long polls.
-	sessionSetups, longPolls usage
+	// Each of these has the budget of one shard.
+	authentications, subscriptions, longPolls usage
 
 	admittedCount, refusedCount, retryDelay atomic.Int64
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -74,6 +75,7 @@ func TestRevocationAndRefreshPassSaturatedNode(t *testing.T) {
 		phone.expectCode(buildCommit(testGroup, 1), korvelv1.Error_OVERLOADED)
 		reconnecting := client.newSession("reconnecting")
 		reconnecting.expectCode(reconnecting.buildAuthentication(), korvelv1.Error_OVERLOADED)
+		reconnecting.expectCode(buildFetch(testGroup), korvelv1.Error_OVERLOADED)
 		phone.expectCode(buildPing(), codeSuccess)
 		phone.expectCode(&korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{}}}, codeSuccess)
 
@@ -111,6 +113,8 @@ func TestDefaultLimitsAdmitRefreshOfLargeAccount(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 		const groupCount = 3000
 		s := connectClient(t, g).openSession("kofi")
+		b.revokeDevice("kofi", []byte("stolen"))
+		synctest.Wait()
 		b.holdReplies(servicepb.MethodDeviceRequest)
 		for index := range groupCount {
 			s.sendRequest(buildCommit(buildGroupID(index), 4<<10))
@@ -175,7 +179,7 @@ func TestOverloadKeepsSharedQueueShort(t *testing.T) {
 }
 
 func TestWindowRecoversAfterCongestion(t *testing.T) {
-	const maxSize = 16384
+	const maxSize = initialWindowSize
 	w, now := newWindow(otherLatencyTarget, maxSize), readClock()
 	groupMask := uint64(1)
 	runIntervals := func(latency time.Duration, activeCount int) int {
@@ -230,6 +234,37 @@ func TestNothingIsShedBelowCapacity(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Devices that reconnect together fetch 40,000 groups from shards that serve 10,000 a second.
+func TestFetchBurstIsNeitherShedNorQueuedAtShards(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		var sessions []*testSession
+		for range 50 {
+			sessions = append(sessions, connectClient(t, g).openSession(fmt.Sprint("user", len(sessions))))
+			for len(sessions)%16 != 0 {
+				sessions = append(sessions, sessions[len(sessions)-1].openSession(fmt.Sprint("user", len(sessions))))
+			}
+		}
+		queue, selectGroup, ids := b.holdReplies(servicepb.MethodDeviceRequest), newGroupGenerator(), map[*testSession][]uint64{}
+		for _, s := range slices.Repeat(sessions, 50) {
+			id := selectGroup()
+			ids[s] = append(ids[s], s.sendRequest(&korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_GetJoin{GetJoin: &korvelv1.GetJoinRequest{}}}))
+		}
+		for range 450 {
+			if time.Sleep(10 * time.Millisecond); len(queue) > 5000 {
+				t.Fatalf("%d requests are queued at the shards", len(queue))
+			}
+			for range min(100, len(queue)) {
+				(<-queue)()
+			}
+		}
+		for s, requestIDs := range ids {
+			for _, id := range requestIDs {
+				s.expectResponseCode(id, codeSuccess)
+			}
+		}
+	})
 }
 
 // fillWindow makes heavy occupy every slot of testGroup's window, and queue as many requests again.

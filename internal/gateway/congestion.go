@@ -28,6 +28,7 @@ func (g *Gateway) controlLoad(maxPushDelay time.Duration) {
 	for shard.SleepContext(g.ctx, controlInterval) {
 		for _, windows := range g.shardWindows {
 			g.controlWindow(windows.send)
+			g.controlWindow(windows.read)
 			g.controlWindow(windows.other)
 		}
 		// A refusal costs CPU too, so a growing backlog of retries must return less often.

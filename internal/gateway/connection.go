@@ -53,6 +53,9 @@ type connection struct {
 	// sessions belongs to the goroutine that reads frames. An ended session stays until its ID is
 	// closed or reused, so that later requests get its cause.
 	sessions map[uint32]*session
+	// shedAuthentication is the latest OVERLOADED refusal of an authentication, at shedTime.
+	shedAuthentication *korvelv1.Error
+	shedTime           time.Duration
 }
 
 // AcceptStream serves the sessions of stream in the background, until it calls stream.Abort.
@@ -156,7 +159,13 @@ func (c *connection) handleRequest(r request) *korvelv1.Error {
 	case c.gateway.isDraining.Load():
 		return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "%v", errShuttingDown)
 	case r.kind.name == "authenticate":
-		return c.authenticate(r)
+		refusal := c.authenticate(r)
+		if refusal.GetCode() == korvelv1.Error_OVERLOADED {
+			c.shedAuthentication, c.shedTime = refusal, readClock()
+		}
+		return refusal
+	case s == nil && readClock()-c.shedTime < 2*maxRetryDelay:
+		return c.shedAuthentication // UNAVAILABLE would make the client leave this node
 	case s == nil:
 		return errSessionClosed
 	case r.kind.name == "subscribe":
@@ -196,7 +205,7 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 		lease: g.leases[servicepb.LocateAccount(g.layout, input.User).Index()],
 	}
 	permit := g.admission.newPermit(s, authenticationBytes)
-	permit.shard = &g.admission.sessionSetups
+	permit.shard = &g.admission.authentications
 	if refusal := g.acquirePermit(permit, false); refusal != nil {
 		return refusal
 	}

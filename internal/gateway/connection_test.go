@@ -3,7 +3,9 @@ package gateway
 import (
 	"crypto/tls"
 	"errors"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -42,8 +44,11 @@ func TestUnaryCallsReleaseTheInputBudget(t *testing.T) {
 	waitUntil(t, "the input budget is released", func() bool { return g.inputBytes.Load() == 0 && g.socketCount.Load() == 1 })
 }
 
-func TestIsolationIsAnnouncedOnlyWhileNoShardAnswers(t *testing.T) {
-	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+func TestIsolationIsAnnouncedButSlowShardsAreNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isIsolated atomic.Bool
+		b := newBackend(t)
+		g := b.startGateway(t, Config{IsIsolated: isIsolated.Load})
 		expectAnnouncement := func(client *testClient, expected bool) {
 			t.Helper()
 			if time.Sleep(2 * time.Second); client.isIsolated.Load() != expected {
@@ -51,12 +56,13 @@ func TestIsolationIsAnnouncedOnlyWhileNoShardAnswers(t *testing.T) {
 			}
 		}
 		first := connectClient(t, g).openSession("kofi").testClient
-		expectAnnouncement(first, false)
 		b.interceptReply.Store(new(func(shard.Request, func()) {}))
+		expectAnnouncement(first, false)
+		isIsolated.Store(true)
 		expectAnnouncement(first, true)
 		first.disconnect()
 		expectAnnouncement(connectClient(t, g), true)
-		b.interceptReply.Store(nil)
+		isIsolated.Store(false)
 		time.Sleep(time.Second)
 		expectAnnouncement(connectClient(t, g), false)
 	})

@@ -40,6 +40,8 @@ type Config struct {
 	// BuildHello returns a new Hello with the service's public keys.
 	BuildHello func() *korvelv1.Hello
 	Limits     Limits
+	// IsIsolated, if set, reports whether the node is cut off from most of its peers.
+	IsIsolated func() bool
 	// MaxPushDelay is the time for which a heavily loaded gateway batches the pushes to a connection.
 	MaxPushDelay time.Duration
 }
@@ -61,6 +63,9 @@ type Gateway struct {
 	chunks     *chunkCache
 	metrics    *metrics
 
+	// unsubscribeMutex keeps thousands of ending sessions from queueing ahead of the feeds for their locks.
+	unsubscribeMutex sync.Mutex
+
 	// Indexed by shard index.
 	leases        []*lease
 	accountTables []*accountTable
@@ -70,16 +75,15 @@ type Gateway struct {
 	// inactiveSessions holds the sessions of unenrolled keys, which anybody can create.
 	inactiveSessions *lru.Cache[*session, struct{}]
 
-	generation atomic.Pointer[connectionGeneration]
-	isDraining atomic.Bool
-	// hasContact is set when a lease is granted.
-	hasContact, isIsolated atomic.Bool
-	admission              admission
-	serialNumber           atomic.Uint64
-	socketCount            atomic.Int64
-	inputBytes             atomic.Int64
-	sessionCount           atomic.Int64
-	outputBytes            atomic.Int64
+	generation   atomic.Pointer[connectionGeneration]
+	isDraining   atomic.Bool
+	isIsolated   atomic.Bool
+	admission    admission
+	serialNumber atomic.Uint64
+	socketCount  atomic.Int64
+	inputBytes   atomic.Int64
+	sessionCount atomic.Int64
+	outputBytes  atomic.Int64
 }
 
 // Start returns a running Gateway.
@@ -106,7 +110,7 @@ func Start(config Config) *Gateway {
 		g.groupTables = append(g.groupTables, table)
 		g.startFeed(&table.feed, id, table)
 	}
-	g.goroutines.Go(g.monitorIsolation)
+	g.goroutines.Go(func() { g.monitorIsolation(config.IsIsolated) })
 	g.goroutines.Go(func() { g.flusher.run(g.ctx) })
 	g.goroutines.Go(func() { g.controlLoad(config.MaxPushDelay) })
 	g.router.RegisterNodeHandler(servicepb.NodeMethodPush, g.handlePush)
@@ -117,7 +121,7 @@ func Start(config Config) *Gateway {
 func (g *Gateway) startFeed(f *feed, id shard.ID, table topicTable) {
 	f.gateway, f.id, f.table, f.wake = g, id, table, make(wakeSignal, 1)
 	maxSize := max(minWindowSize, int(g.admission.getMaxShardBytes()/requestOverheadBytes))
-	g.shardWindows[id] = shardWindows{newWindow(sendLatencyTarget, maxSize), newWindow(otherLatencyTarget, maxSize)}
+	g.shardWindows[id] = shardWindows{newWindow(shortLatencyTarget, maxSize), newWindow(shortLatencyTarget, maxSize), newWindow(otherLatencyTarget, maxSize)}
 	g.goroutines.Go(func() { f.run(g.ctx) })
 }
 

@@ -6,21 +6,19 @@ import (
 	"korvel.example/korvel/internal/shard"
 )
 
-// contactTimeout is twice the interval at which a lease of the default term is renewed.
-const contactTimeout = time.Second
+// minIsolationDuration exceeds the time to dial a live peer.
+const minIsolationDuration = 500 * time.Millisecond
 
-// monitorIsolation tells clients when no shard answers, so that they move to another node before
-// their requests and leases time out. It sums ticks, so a pause of this process does not count.
-func (g *Gateway) monitorIsolation() {
-	for silentFor := time.Duration(0); shard.SleepContext(g.ctx, controlInterval); silentFor += controlInterval {
-		isUnused := g.sessionCount.Load() == 0 && !g.isIsolated.Load()
-		if silentFor >= contactTimeout && !g.hasContact.Load() && g.CheckReadiness(g.ctx) == nil {
-			g.hasContact.Store(true)
+// monitorIsolation tells clients when the node is cut off from its peers, so that they move to another
+// node before their requests and leases time out. Slow shards are no reason: moving every client
+// would add to their load. See journal/reconnects.md.
+func (g *Gateway) monitorIsolation(checkIsolation func() bool) {
+	for duration := time.Duration(0); checkIsolation != nil && shard.SleepContext(g.ctx, controlInterval); {
+		if duration += controlInterval; !checkIsolation() {
+			duration = 0
 		}
-		if g.hasContact.Swap(false) || isUnused {
-			silentFor = 0
-			g.isIsolated.Store(false)
-		} else if silentFor >= contactTimeout && !g.isIsolated.Swap(true) {
+		if isIsolated := duration >= minIsolationDuration; !g.isIsolated.Swap(isIsolated) && isIsolated {
+			g.metrics.isolations.Inc()
 			g.announceIsolation()
 		}
 	}

@@ -150,7 +150,6 @@ func (l *lease) renew(ctx context.Context, request *servicepb.LeaseRequest) (tim
 		}
 		return 0, refusal
 	}
-	l.gateway.hasContact.Store(true)
 	if grant.ResetSessions && !request.IsInitial {
 		l.endAllSessions(korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "the node missed revocations of shard %s", l.id))
 	}

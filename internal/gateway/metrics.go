@@ -9,6 +9,7 @@ import (
 type metrics struct {
 	deliveries       prometheus.Counter
 	deferredPushes   prometheus.Counter
+	isolations       prometheus.Counter
 	leaseFailures    prometheus.Counter
 	shedRequests     *prometheus.CounterVec
 	failedRequests   *prometheus.CounterVec
@@ -25,6 +26,7 @@ func newMetrics() *metrics {
 	m := &metrics{
 		deliveries:     prometheus.NewCounter(describe("deliveries_total", "Group updates pushed, counted for each session.")),
 		deferredPushes: prometheus.NewCounter(describe("deferred_pushes_total", "Notifications that replaced pushes to a slow reader or under an expired lease.")),
+		isolations:     prometheus.NewCounter(describe("isolations_total", "Times that the node told its clients to move because it did not hear most of its peers.")),
 		leaseFailures:  prometheus.NewCounter(describe("lease_failures_total", "Lease renewals that failed or timed out.")),
 		shedRequests:   prometheus.NewCounterVec(describe("shed_requests_total", "Requests refused as overload, by the limit reached."), []string{"limit"}),
 		failedRequests: prometheus.NewCounterVec(describe("failed_requests_total", "Admitted requests that got no response from a shard, by error code."), []string{"code"}),
@@ -50,7 +52,7 @@ func (g *Gateway) ListCollectors() []prometheus.Collector {
 	}
 	m := g.metrics
 	return []prometheus.Collector{
-		m.deliveries, m.deferredPushes, m.leaseFailures, m.shedRequests, m.failedRequests, m.durations,
+		m.deliveries, m.deferredPushes, m.isolations, m.leaseFailures, m.shedRequests, m.failedRequests, m.durations,
 		newGauge("connections", "Open client connections.", &g.socketCount),
 		newGauge("input_bytes", "Partly received large frames.", &g.inputBytes),
 		newGauge("sessions", "Open device sessions.", &g.sessionCount),

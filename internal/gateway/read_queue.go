@@ -13,6 +13,7 @@ const (
 	initialResponseBytes, minResponseBytes, responseSampleCount = 128 << 10, 2 << 10, 8
 	// A read that takes one to two reservationIntervals, as on an unavailable shard, delays no other.
 	reservationInterval = 500 * time.Millisecond
+	congestedReadCount  = 4
 	// Above maxQueuedReadBytes for each session, no request is read.
 	maxQueuedReadBytes      = 32 << 10
 	queuedReadOverheadBytes = 256
@@ -95,7 +96,9 @@ func (q *readQueue) reserveOutput() (finish func(responseBytes int)) {
 	if g.outputBytes.Load() > g.limits.MaxOutputBytes/2 && q.outbox.byteCount.Load() > 0 {
 		limit /= backlogDivisor
 	}
-	if q.outbox.byteCount.Load()+int64((q.activeCounts[0]+q.activeCounts[1])*q.responseBytes) > limit {
+	// On a congested node, reads wait here, where they hold none of its budget and need no retry.
+	activeCount, isCongested := q.activeCounts[0]+q.activeCounts[1], g.admission.node.Load() >= g.admission.getMaxShardBytes()
+	if isCongested && activeCount >= congestedReadCount || q.outbox.byteCount.Load()+int64(activeCount*q.responseBytes) > limit {
 		return nil
 	}
 	q.activeCounts[0]++

@@ -60,10 +60,7 @@ func (s *session) forwardRequest(r request, finish func(responseBytes int)) *kor
 		return refusal
 	}
 	permit := g.admission.newPermit(s, len(r.encoded))
-	w := g.shardWindows[shardID].other
-	if r.kind.name == "send" {
-		w = g.shardWindows[shardID].send
-	}
+	w := g.shardWindows[shardID].selectWindow(r.kind)
 	if r.kind.hasPriority {
 		permit.priority = &s.priorityUsage
 	}
@@ -219,7 +216,7 @@ func (s *session) subscribe(r request) *korvelv1.Error {
 		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the session would have %d subscriptions, the limit is %d", total, maxSubscriptionsPerSession)
 	}
 	call := &subscribeCall{outbox: &s.connection.outbox, id: r.id, permit: g.admission.newPermit(s, len(input.Groups)*subscriptionBytes)}
-	call.permit.shard = &g.admission.sessionSetups
+	call.permit.shard = &g.admission.subscriptions
 	if refusal := g.acquirePermit(call.permit, s.isRefreshing()); refusal != nil {
 		return refusal
 	}

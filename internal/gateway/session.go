@@ -222,6 +222,8 @@ func (s *session) end(cause *korvelv1.Error) bool {
 	go func() {
 		s.releaseWaiters()
 		gateway.accountTables[s.lease.id.Index()].unsubscribe(s)
+		gateway.unsubscribeMutex.Lock()
+		defer gateway.unsubscribeMutex.Unlock()
 		for _, id := range topics {
 			gateway.getGroupTable(id[:]).unsubscribe(s, id)
 		}

@@ -8,7 +8,7 @@ import (
 
 const (
 	// A shard is congested when most requests exceed its base latency by more than their target.
-	sendLatencyTarget  = 150 * time.Millisecond
+	shortLatencyTarget = 150 * time.Millisecond
 	otherLatencyTarget = 400 * time.Millisecond
 	// The base latency is the lowest observed. It rises by baseLatencyDrift in each controlInterval,
 	// to follow a route that became slower. maxBaseLatency bounds what a standing queue adds to it.
@@ -17,8 +17,10 @@ const (
 	// Commits also wait for others of their own group, which is no congestion of the shard.
 	minSlowGroupCount = 3
 	minWindowSize     = 16
+	// A window exceeds initialWindowSize only as far as its completion rate shows a need.
+	initialWindowSize = 64
 	// queueTimeout is how long a request waits for a window before it is shed.
-	queueTimeout = 2 * time.Second
+	queueTimeout = 3 * time.Second
 )
 
 // window limits how many ordinary requests of one class are at one shard. It shrinks while they are
@@ -39,17 +41,30 @@ type window struct {
 	baseLatency   time.Duration
 	// The completions of this interval: within a quarter of the target, within it, and after it.
 	fastCount, mediumCount, slowCount int
+	// completionRate is a decaying maximum of completionCount, which restarts in each interval.
+	completionRate  float64
+	completionCount int
 	// slowGroups is the union of the groupMask of slow calls since the window last doubled.
 	slowGroups uint64
 	// decreaseTime excludes the requests that were dispatched under a larger size.
 	decreaseTime time.Duration
 }
 
-// shardWindows separates messages from requests that need public-key work or large reads.
-type shardWindows struct{ send, other *window }
+// shardWindows separates messages, reads, and the requests that may need public-key work.
+type shardWindows struct{ send, read, other *window }
+
+func (w shardWindows) selectWindow(kind *requestKind) *window {
+	switch {
+	case kind.name == "send":
+		return w.send
+	case kind.isRead:
+		return w.read
+	}
+	return w.other
+}
 
 func newWindow(latencyTarget time.Duration, maxSize int) *window {
-	return &window{latencyTarget: latencyTarget, maxSize: maxSize, size: maxSize, baseLatency: maxBaseLatency}
+	return &window{latencyTarget: latencyTarget, maxSize: maxSize, size: min(initialWindowSize, maxSize), baseLatency: maxBaseLatency}
 }
 
 // submitCall dispatches call as soon as it has a slot.
@@ -90,6 +105,7 @@ func (w *window) releaseSlot(dispatchTime, now time.Duration, isServed bool, gro
 		w.fastCount++
 	}
 	w.activeCount--
+	w.completionCount++
 	w.startDispatcher()
 }
 
@@ -148,8 +164,10 @@ func (w *window) adjustSize(now time.Duration) {
 	case w.fastCount+w.mediumCount+w.slowCount > 0:
 		w.size += w.size / 16
 	}
-	w.size = min(max(w.size, minWindowSize), w.maxSize)
-	w.fastCount, w.mediumCount, w.slowCount = 0, 0, 0
+	w.completionRate = max(float64(w.completionCount), w.completionRate*(1-smoothingFactor))
+	neededSize := int(2 * w.completionRate * float64(w.latencyTarget+2*w.baseLatency) / float64(controlInterval))
+	w.size = min(max(w.size, minWindowSize), max(neededSize, initialWindowSize), w.maxSize)
+	w.fastCount, w.mediumCount, w.slowCount, w.completionCount = 0, 0, 0, 0
 	w.baseLatency = min(w.baseLatency+baseLatencyDrift, maxBaseLatency)
 	w.startDispatcher()
 }

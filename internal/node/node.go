@@ -184,7 +184,8 @@ func (n *node) buildFactories(accounts accountservice.Config, groups groupservic
 
 func (n *node) startServers(listener net.Listener) error {
 	n.gateway = gateway.Start(gateway.Config{
-		Router: n.member.Router(), Pacer: n.member.Pacer(), BuildHello: n.secrets.buildHello, Limits: n.config.Limits,
+		Router: n.member.Router(), Pacer: n.member.Pacer(), IsIsolated: n.member.IsIsolated,
+		BuildHello: n.secrets.buildHello, Limits: n.config.Limits,
 		MaxPushDelay: cmp.Or(n.config.Service.MaxPushDelay.Duration, defaultMaxPushDelay),
 	})
 	n.gateway.ServePresence()

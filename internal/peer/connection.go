@@ -40,10 +40,11 @@ type connection struct {
 	lane      Lane // of an outbound connection
 	// unregister removes an established outbound connection from the transport.
 	// It is nil for an inbound connection.
-	unregister  func()
-	wakeWriter  chan struct{}
-	failed      chan struct{}
-	hasReceived atomic.Bool // since the last monitor tick
+	unregister    func()
+	wakeWriter    chan struct{}
+	failed        chan struct{}
+	isEstablished atomic.Bool
+	hasReceived   atomic.Bool // since the last monitor tick
 
 	mutex             sync.Mutex
 	failure           error
@@ -54,6 +55,7 @@ type connection struct {
 	hasSent           bool // a message, since data was last received
 	silentTickCount   int
 	idleTickCount     int
+	heardTickCount    int // counts down from the latest data received
 }
 
 func newConnection(t *Transport, node NodeID) *connection {
@@ -62,6 +64,7 @@ func newConnection(t *Transport, node NodeID) *connection {
 
 // serve runs the connection until it fails or the transport closes.
 func (c *connection) serve(socket *secureSocket) {
+	c.isEstablished.Store(true)
 	var loops sync.WaitGroup
 	loops.Go(func() { c.fail(c.readFrames(socket)) })
 	loops.Go(func() { c.fail(c.writeFrames(socket)) })
@@ -238,9 +241,10 @@ func (c *connection) checkLiveness() {
 // It pings so that the peer has data to acknowledge during a long call.
 func (c *connection) checkOutboundLocked(hasReceived bool) error {
 	c.idleTickCount++
+	c.heardTickCount--
 	switch {
 	case hasReceived:
-		c.hasSent, c.silentTickCount = false, 0
+		c.hasSent, c.silentTickCount, c.heardTickCount = false, 0, unheardTicks
 	case c.hasSent || len(c.calls) > 0:
 		c.silentTickCount++
 		if c.silentTickCount == pingTicks && c.idleTickCount > 1 {

@@ -158,8 +158,8 @@ func (x *ServerFrame) GetIsolation() *Isolation {
 	return nil
 }
 
-// Isolation says that the node has reached no shard for over a second. A client that knows another
-// node should move to it.
+// Isolation says that the node has not heard most of its peers for over a second. A client that
+// knows another node should move to it.
 type Isolation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
