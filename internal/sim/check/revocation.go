@@ -34,6 +34,7 @@ func (c *checker) checkRevocation(revocation *history.Revocation) RevocationResu
 	}
 	result := RevocationResult{MaxAttemptCount: r.computeMaxAttemptCount()}
 	for _, g := range c.groupsByUser[r.User] {
+		r.compareSiblings(g)
 		refresh, isRefreshed := r.checkStatus(g)
 		if g.isMember(r.User) {
 			result.GroupCount++
@@ -43,6 +44,18 @@ func (c *checker) checkRevocation(revocation *history.Revocation) RevocationResu
 		}
 	}
 	return result
+}
+
+// compareSiblings checks that all siblings ended in the same state of g (P4).
+func (r *revocationChecker) compareSiblings(g *group) {
+	for index := 1; index < len(r.siblings); index++ {
+		first, other := r.siblings[0].Index, r.siblings[index].Index
+		a, b := r.streams[deviceGroup{first, g.Group}], r.streams[deviceGroup{other, g.Group}]
+		r.require("P4", a.GetEpoch() == b.GetEpoch() && a.GetAuthenticator() == b.GetAuthenticator(),
+			"user %d, group %d: sibling %d ended at sequence %d, epoch %d, authenticator %x, and sibling %d at %d, %d, %x; the probe is at sequence %d of %d",
+			r.User, g.Group, first, a.GetSequence(), a.GetEpoch(), a.GetAuthenticator(), other, b.GetSequence(), b.GetEpoch(), b.GetAuthenticator(),
+			g.ProbeSequence, len(g.Records))
+	}
 }
 
 func (r *revocationChecker) isAfterAcknowledgement(time int64) bool {

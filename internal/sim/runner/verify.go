@@ -57,6 +57,9 @@ func (w *worker) verifyRun(ctx context.Context) error {
 		func() error {
 			return runReportingStep(ctx, w, "drain devices", syncTasksPerCore, online, new(syncRound).drainDevice)
 		},
+		// A background device may resync while it drains. Such a commit must not fall between the
+		// moments at which two siblings record their state.
+		func() error { return w.waitForWorkers(ctx) },
 		func() error {
 			return runReportingStep(ctx, w, "drain siblings", tasksPerCore, w.revocations, drainSiblings)
 		},
