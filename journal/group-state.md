@@ -60,6 +60,15 @@ A message more than 2,048 records behind made the leader read all those records 
 duplicate, so a backlog in one group sustained itself. The cache now keeps 4-byte fingerprints for at
 least twice the longest lag that it has seen, up to 65,536 records, and the leader searches those.
 
+## Fetches after the loss of a node
+
+With 48,000 online devices on three machines, killing one node left 28,000 goroutines of another
+waiting for a fetch worker, each with a 16 KB stack. The 10 s profiles around that time show 6 to 7 core-seconds of
+garbage collection, half of it in assists, which delay every goroutine that allocates. A stall of about
+a second and elections fell in the same interval; the collector is the likely cause, but no trace proves it.
+Queued fetches now have no goroutine and use at most half the cores, and head queries allocate outside
+the lock that excludes Apply.
+
 ## Bars of groups that are never created
 
 The next epoch deletes a group's bars, so those of a refused creation stayed for ever. Deleting them

@@ -20,11 +20,12 @@ func (m *Machine) FindPosition(id ID, user string) Position {
 }
 
 // HeadQuery finds the head of each group that a gateway subscribes to, and how far its users may
-// read. Its steps are [Machine.StartHeadQuery] and, unless that is enough, [HeadQuery.ReadMisses]
-// and [Machine.FinishHeadQuery], so that no read of the store delays Apply.
+// read. Its steps are [NewHeadQuery], [Machine.StartHeadQuery] and, unless that is enough,
+// [HeadQuery.ReadMisses] and [Machine.FinishHeadQuery], so that no read of the store delays Apply.
 type HeadQuery struct {
 	// Heads has one element for each topic.
-	Heads []*servicepb.GroupHead
+	Heads  []*servicepb.GroupHead
+	topics []*servicepb.Topic
 	// misses are the topics that the cache could not answer in cacheGeneration.
 	misses          []headMiss
 	cacheGeneration uint64
@@ -38,13 +39,22 @@ type headMiss struct {
 	needsSenders bool
 }
 
-// StartHeadQuery answers the topics that the cache can. The caller must exclude Apply.
-func (m *Machine) StartHeadQuery(topics []*servicepb.Topic) *HeadQuery {
+// NewHeadQuery allocates the result, so that no garbage collection work delays Apply.
+func NewHeadQuery(topics []*servicepb.Topic) *HeadQuery {
+	q, heads := &HeadQuery{Heads: make([]*servicepb.GroupHead, len(topics)), topics: topics}, make([]servicepb.GroupHead, len(topics))
+	for index, topic := range topics {
+		q.Heads[index], heads[index].ReadableSequences = &heads[index], make([]uint64, len(topic.Users))
+	}
+	return q
+}
+
+// StartHeadQuery answers the topics that the cache can. It may be repeated before ReadMisses.
+// The caller must exclude Apply.
+func (m *Machine) StartHeadQuery(q *HeadQuery) {
 	m.readMutex.Lock()
 	defer m.readMutex.Unlock()
-	q := &HeadQuery{Heads: make([]*servicepb.GroupHead, len(topics))}
-	for index, topic := range topics {
-		q.Heads[index] = &servicepb.GroupHead{ReadableSequences: make([]uint64, len(topic.Users))}
+	q.misses = q.misses[:0]
+	for index, topic := range q.topics {
 		if id, err := ParseID(topic.Key); err == nil {
 			if group, found := m.groups.Get(id); !found || !group.fillHead(q.Heads[index], topic.Users) {
 				q.misses = append(q.misses, headMiss{topic, q.Heads[index], !found || !group.hasAllSenders()})
@@ -52,7 +62,6 @@ func (m *Machine) StartHeadQuery(topics []*servicepb.Topic) *HeadQuery {
 		}
 	}
 	q.cacheGeneration = m.groups.generation
-	return q
 }
 
 // fillHead reports whether all users are known to be members. It skips the others.

@@ -39,11 +39,17 @@ func TestLoadingAnEpochReadsFewRows(t *testing.T) {
 	}
 }
 
+func startHeadQuery(machine *group.Machine, topics []*servicepb.Topic) *group.HeadQuery {
+	query := group.NewHeadQuery(topics)
+	machine.StartHeadQuery(query)
+	return query
+}
+
 func TestHeadQueryNeverCachesOutdatedState(t *testing.T) {
 	for _, isEvicted := range []bool{false, true} {
 		g, machine := newTestGroup(3), newMachine(1<<20)
 		topics := []*servicepb.Topic{{Key: g.id[:], Users: []string{"user1"}}}
-		query := machine.StartHeadQuery(topics)
+		query := startHeadQuery(machine, topics)
 		if err := group.ReadSnapshot(g.store, query.ReadMisses); err != nil || query.Heads[0].ReadableSequences[0] != servicepb.UnlimitedSequence {
 			t.Fatalf("heads %v, error %v", query.Heads, err)
 		}
@@ -60,10 +66,10 @@ func TestHeadQueryNeverCachesOutdatedState(t *testing.T) {
 
 func TestHeadQueryCachesAllMembers(t *testing.T) {
 	g, machine := newTestGroup(3), newMachine(1<<20)
-	query := machine.StartHeadQuery([]*servicepb.Topic{{Key: g.id[:], Users: []string{"user1"}}})
+	query := startHeadQuery(machine, []*servicepb.Topic{{Key: g.id[:], Users: []string{"user1"}}})
 	_ = group.ReadSnapshot(g.store, query.ReadMisses)
 	machine.FinishHeadQuery(query)
-	if query = machine.StartHeadQuery([]*servicepb.Topic{{Key: g.id[:], Users: []string{"user2"}}}); query.HasMisses() || query.Heads[0].HeadSequence != 2 {
+	if query = startHeadQuery(machine, []*servicepb.Topic{{Key: g.id[:], Users: []string{"user2"}}}); query.HasMisses() || query.Heads[0].HeadSequence != 2 {
 		t.Fatalf("heads %v with misses %t, expected head 2 from the cache", query.Heads, query.HasMisses())
 	}
 }

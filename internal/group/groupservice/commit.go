@@ -288,7 +288,7 @@ func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, err
 	var missed *korvelv1.FetchResponse
 	turnEpoch := c.coordinator.epoch
 	if err := c.coordinator.runUnlocked(func() (err error) {
-		missed, err = c.fetchRecords(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true})
+		missed, err = c.fetchReplay(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true})
 		return err
 	}); err != nil {
 		return nil, err

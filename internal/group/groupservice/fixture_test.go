@@ -97,6 +97,14 @@ func (r deposableReplica) ReadBarrier(ctx context.Context) error {
 	return r.Replica.ReadBarrier(ctx)
 }
 
+func (r deposableReplica) ReadBarrierAsync(callback func(error)) {
+	if r.isDeposed.Load() {
+		callback(shard.ErrNotLeader)
+		return
+	}
+	r.Replica.ReadBarrierAsync(callback)
+}
+
 // fixture is one group on one shard.
 type fixture struct {
 	*testing.T

@@ -22,7 +22,7 @@ func (c *call) serveRead(request *korvelv1.Request) (*korvelv1.Response, error) 
 	}
 	switch body := request.Body.(type) {
 	case *korvelv1.Request_Fetch:
-		response, err := c.fetchRecords(body.Fetch)
+		response, err := c.fetchReplay(body.Fetch)
 		return &korvelv1.Response{Body: &korvelv1.Response_Fetch{Fetch: response}}, err
 	case *korvelv1.Request_GetJoin:
 		reply := &korvelv1.Response_Join{}
@@ -64,16 +64,16 @@ func (c *call) fetchRecords(request *korvelv1.FetchRequest) (response *korvelv1.
 	if response = position.AnswerFetch(request); response != nil {
 		return response, nil
 	}
-	runTask := c.fetchWorkers.runTask
-	if request.UseReplayLimit {
-		runTask = c.runRead
-	}
-	err = runTask(func() error {
-		return c.readSnapshot(func(view *group.View) (err error) {
-			response, err = view.FetchRecords(c.id, c.caller.User, request, position)
-			return err
-		})
+	err = c.readSnapshot(func(view *group.View) (err error) {
+		response, err = view.FetchRecords(c.id, c.caller.User, request, position)
+		return err
 	})
+	return response, err
+}
+
+// fetchReplay serves a fetch with the replay limit, for which a commit waits, outside the fetchQueue.
+func (c *call) fetchReplay(request *korvelv1.FetchRequest) (response *korvelv1.FetchResponse, err error) {
+	err = c.runRead(func() (err error) { response, err = c.fetchRecords(request); return err })
 	return response, err
 }
 
@@ -198,8 +198,8 @@ func (s *service) getHeads(ctx context.Context, request *servicepb.HeadsRequest)
 // queryHeads reads misses on a worker. After a restart all gateways ask for the same groups at once,
 // so it consults the cache again after the wait.
 func (s *service) queryHeads(topics []*servicepb.Topic) ([]*servicepb.GroupHead, error) {
-	query := &group.HeadQuery{}
-	startQuery := func() { query = s.StartHeadQuery(topics) }
+	query := group.NewHeadQuery(topics)
+	startQuery := func() { s.StartHeadQuery(query) }
 	if err := s.useCache(startQuery); err != nil || !query.HasMisses() {
 		return query.Heads, err
 	}

@@ -216,3 +216,24 @@ func TestUnusedTurnExpiresAndNeverDelaysARefresh(t *testing.T) {
 		}
 	})
 }
+
+func TestFetchThatWaitedTooLongIsShed(t *testing.T) {
+	runWithGroup(t, 1, func(f *fixture) {
+		member, queue := f.members[0], f.cluster.Service(groupShard).(*service).fetchQueue
+		setWorkerCount := func(count int) {
+			queue.mutex.Lock()
+			defer queue.mutex.Unlock()
+			queue.freeWorkerCount = count
+		}
+		setWorkerCount(0)
+		delayed := make(chan *korvelv1.Response)
+		go func() { delayed <- f.submitRequest(member, &korvelv1.FetchRequest{}) }()
+		f.requireSuccess(member, &korvelv1.FetchRequest{UseReplayLimit: true})
+		time.Sleep(fetchQueueTimeout + time.Millisecond)
+		setWorkerCount(1)
+		f.requireSuccess(member, &korvelv1.FetchRequest{})
+		if response := <-delayed; response.GetError().GetCode() != korvelv1.Error_OVERLOADED {
+			f.Fatalf("response %v, expected OVERLOADED", response)
+		}
+	})
+}

@@ -56,8 +56,7 @@ type node struct {
 	replicaCount *atomic.Int64
 	// Refreshes have their own workers, so that they never queue behind other work.
 	refreshWorkers, ordinaryWorkers, scanWorkers, headWorkers workerLimit
-	// fetchWorkers bounds the memory of responses, which a request of a few bytes can fill with 8 MiB.
-	fetchWorkers workerLimit
+	fetchQueue                                                *fetchQueue
 }
 
 type service struct {
@@ -78,7 +77,7 @@ func NewFactory(config Config) shard.ServiceFactory {
 	shared := &node{
 		config: config, replicaCount: new(atomic.Int64), admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
 		epochs:         &epochCache{entries: group.NewCache[*group.Epoch](config.getTreeCacheBytes())},
-		refreshWorkers: newWorkerLimit(refreshQueueTimeout), headWorkers: newWorkerLimit(refreshQueueTimeout), fetchWorkers: newWorkerLimit(refreshQueueTimeout),
+		refreshWorkers: newWorkerLimit(refreshQueueTimeout), headWorkers: newWorkerLimit(refreshQueueTimeout), fetchQueue: newFetchQueue(),
 		ordinaryWorkers: newWorkerLimit(ordinaryQueueTimeout), scanWorkers: newWorkerLimit(ordinaryQueueTimeout),
 	}
 	return func(replica shard.Replica, router shard.Router) shard.Service {
@@ -166,6 +165,10 @@ func (s *service) serveDevice(request shard.Request) {
 		s.sendMessage(ctx, id, buffer, reply)
 	default:
 		c := &call{service: s, ctx: ctx, id: id, caller: input.Caller}
+		if fetch := input.Request.GetFetch(); fetch != nil && !fetch.UseReplayLimit {
+			c.serveFetch(fetch, reply)
+			return
+		}
 		go func() {
 			growStack(0)
 			response, err := c.dispatchRequest(input.Request)
@@ -206,13 +209,17 @@ func wrapCommitResponse(response *korvelv1.CommitResponse, err error) (*korvelv1
 // confirmRefusal turns an API error into a response, but only if this replica is still the
 // leader: a deposed one may have refused on outdated state. Other errors go to the router.
 func (s *service) confirmRefusal(ctx context.Context, response *korvelv1.Response, err error) (*korvelv1.Response, error) {
-	if errors.Is(err, group.ErrUnreadable) {
-		s.config.Logger.Error("group state is unreadable", "shard", s.replica.ShardID(), "error", err)
-	}
+	s.logUnreadable(err)
 	if korvelv1.GetErrorCode(err) == korvelv1.Error_UNSPECIFIED {
 		return response, err
 	}
 	return servicepb.NewErrorResponse(err), s.replica.ReadBarrier(ctx)
+}
+
+func (s *service) logUnreadable(err error) {
+	if errors.Is(err, group.ErrUnreadable) {
+		s.config.Logger.Error("group state is unreadable", "shard", s.replica.ShardID(), "error", err)
+	}
 }
 
 // useCache runs a short access to the machine's cache, which delays Apply.
