@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"sync"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -15,17 +14,6 @@ const (
 	chunkQueueLength = 1024
 	entriesPerChunk  = 512
 )
-
-var clockOrigin = time.Now()
-
-// ConvertTime returns t as a history time. It uses t's monotonic reading, so a wall-clock step
-// cannot reorder the events of one worker.
-func ConvertTime(t time.Time) int64 {
-	return clockOrigin.UnixMicro() + t.Sub(clockOrigin).Microseconds()
-}
-
-// GetTime returns the current history time.
-func GetTime() int64 { return ConvertTime(time.Now()) }
 
 // ComputeDigest returns the 64-bit digest by which a history identifies data.
 func ComputeDigest(data []byte) uint64 { return xxhash.Sum64(data) }

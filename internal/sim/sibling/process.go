@@ -42,7 +42,7 @@ func Start(ctx context.Context, config Config, logFile *os.File, sink observe.Si
 		return nil, err
 	}
 	command := exec.Command(executable)
-	command.Env = append(os.Environ(), environmentVariable+"=1", fmt.Sprintf("GOMAXPROCS=%d", config.CoreCount))
+	command.Env = append(os.Environ(), environmentVariable+"=1", history.BuildClockEnvironment(), fmt.Sprintf("GOMAXPROCS=%d", config.CoreCount))
 	command.Stderr, command.ExtraFiles = logFile, []*os.File{entryWriter}
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
