@@ -45,7 +45,7 @@ func TestProcessRestartNeedsOnlyAQuorum(t *testing.T) {
 	}
 	c.startNode(2)
 	c.startNode(3)
-	w.waitForTruncation()
+	w.waitForAppends(1000) // exceeds the extended retention for an absent voter
 	lagging := c.startNode(1)
 	w.stopAndVerify()
 	if actual := c.listVoters(accountShard); !slices.Equal(actual, voters) {
@@ -54,6 +54,22 @@ func TestProcessRestartNeedsOnlyAQuorum(t *testing.T) {
 	if lagging.host.GetStatistics().InstalledSnapshotCount == 0 {
 		t.Error("node 1 installed no snapshot, so the log was not truncated")
 	}
+}
+
+func TestFollowerRetainsTheLogForAnAbsentVoter(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, func(config *Config) { config.Tuning.LogRetentionBytes = 2 << 20 })
+	w := c.startWorkload()
+	c.killNode(1)
+	w.waitForAppends(1000)
+	c.killNode(2)
+	lagging := c.startNode(1)
+	w.waitForProgress()
+	if count := lagging.host.GetStatistics().InstalledSnapshotCount; count != 0 {
+		t.Errorf("node 1 installed %d snapshots, expected it to catch up from the log of node 3", count)
+	}
+	c.startNode(2)
+	w.stopAndVerify()
 }
 
 func TestLaggingReplicaCatchesUpFromTheLogOnDisk(t *testing.T) {

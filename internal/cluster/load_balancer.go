@@ -105,13 +105,10 @@ func balanceLoad(topology *Topology, observed observations, load measuredLoad) {
 func (b *loadBalancer) addShard(id shard.ID, voters []shard.NodeID) {
 	targets := b.topology.Targets[id]
 	isSettled := len(voters) == len(targets) && len(shard.SubtractNodes(targets, voters)) == 0
-	isMovable := !slices.ContainsFunc(targets, func(node shard.NodeID) bool { return !b.nodes[node].isEligible() })
 	b.loadedNodes[targets[0]].work += b.commandRates[id]
 	for _, target := range targets {
 		node := b.loadedNodes[target]
-		if node.work, node.isSettled = node.work+b.commandRates[id], node.isSettled && isSettled; isMovable {
-			node.shards = append(node.shards, id)
-		}
+		node.shards, node.work, node.isSettled = append(node.shards, id), node.work+b.commandRates[id], node.isSettled && isSettled
 	}
 }
 
@@ -154,7 +151,7 @@ func (b *loadBalancer) shedReplica(source *loadedNode) bool {
 	limit := b.getMaxOffset()
 	for _, id := range source.shards {
 		targets, zones := b.topology.Targets[id], b.listOtherZones(id, source.ID)
-		if targets[0] == source.ID || source.outgoingCount >= maxLoadMovesPerNode || source.Offset.Replicas >= limit {
+		if targets[0] == source.ID || !b.areEligible(targets) || source.outgoingCount >= maxLoadMovesPerNode || source.Offset.Replicas >= limit {
 			continue
 		}
 		for _, destination := range b.candidates {

@@ -176,7 +176,7 @@ func (p *planner) findMinimumReplicas() (minimum nodeLoad) {
 // keeps it and evens out the replica counts.
 func (p *planner) rebalanceReplica(id shard.ID, minimum nodeLoad) {
 	sources := slices.Clone(p.topology.Targets[id])
-	if slices.ContainsFunc(sources, func(node shard.NodeID) bool { return !p.nodes[node].isEligible() }) {
+	if !p.areEligible(sources) {
 		return
 	}
 	slices.SortStableFunc(sources, func(a, b shard.NodeID) int { return p.nodes[b].replicas[id.Kind()] - p.nodes[a].replicas[id.Kind()] })
@@ -191,6 +191,10 @@ func (p *planner) rebalanceReplica(id shard.ID, minimum nodeLoad) {
 			return
 		}
 	}
+}
+
+func (p *planner) areEligible(nodes []shard.NodeID) bool {
+	return !slices.ContainsFunc(nodes, func(node shard.NodeID) bool { return !p.nodes[node].isEligible() })
 }
 
 // computeGain is positive if moving shard id from source to destination evens

@@ -56,8 +56,8 @@ func appendEntryRecord(batch *wal.Batch, id ID, entry *raftpb.Entry, commitIndex
 	return batch.AppendRecord(append(prefix, byte(entry.GetType())), entry.Data)
 }
 
-func readEntryData(log *wal.Log, entry logEntry) ([]byte, error) {
-	record, err := log.ReadRecord(entry.position, entryPrefixBytes+int(entry.size))
+func readEntryData(reader *wal.Reader, entry logEntry) ([]byte, error) {
+	record, err := reader.ReadRecord(entry.position, entryPrefixBytes+int(entry.size))
 	if err != nil {
 		return nil, err
 	}

@@ -83,6 +83,8 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	}
 	key := outboxKey{to.NodeID(), peer.LaneControl}
 	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		message.Index = new(r.replicatedIndex) // Raft leaves this field of a heartbeat unused
 	case raftpb.MsgApp:
 		if r.deferAppend(message) {
 			return
@@ -155,9 +157,11 @@ func (r *replica) buildLogRead(message *raftpb.Message, uncached []uncachedEntry
 
 // loadEntries replaces placeholders with data, and reports whether it succeeded.
 func (h *Host) loadEntries(uncached []uncachedEntry) bool {
+	reader := h.storage.log.NewReader()
+	defer reader.Close()
 	for _, u := range uncached {
 		var err error
-		if u.entry.Data, err = readEntryData(h.storage.log, u.location); err != nil {
+		if u.entry.Data, err = readEntryData(reader, u.location); err != nil {
 			if errors.Is(err, wal.ErrCorrupt) {
 				h.fail(err)
 			}

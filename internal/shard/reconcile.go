@@ -56,13 +56,18 @@ func (h *Host) handleMissingReport(_ NodeID, message peer.Message, _ peer.ReplyF
 // reconcile runs at each tick of a leader, and takes one step towards the
 // shard's target nodes and preferred leader.
 func (r *replica) reconcile(l *leadership) {
+	replicatedIndex := r.commitIndex
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if !progress.IsLearner {
+			replicatedIndex = min(replicatedIndex, progress.Match)
+		}
 		f := l.getFollower(ReplicaID(id))
 		if f.caughtUpTickCount++; f.silentTickCount > 1 || progress.Match < l.recentCommits[0] || progress.State != tracker.StateReplicate {
 			f.caughtUpTickCount = 0
 		}
 		f.silentTickCount++
 	})
+	r.replicatedIndex = max(r.replicatedIndex, replicatedIndex)
 	copy(l.recentCommits[:], l.recentCommits[1:])
 	l.recentCommits[len(l.recentCommits)-1] = r.commitIndex
 	targets := r.host.loop.targets[r.id]

@@ -45,6 +45,9 @@ type replica struct {
 	dispatchedIndex         uint64 // the last index passed to the applier
 	lastTickDispatchedIndex uint64
 	deferredAppendCounts    map[ReplicaID]int
+	// replicatedIndex is an index that every voter has stored. Followers retain the later
+	// entries too, because any of them may be the leader when an absent voter returns.
+	replicatedIndex uint64
 	// transferContext covers a leader's outgoing snapshots. It is separate from
 	// leadership, whose first entry may need a snapshot to reach a quorum.
 	transferContext context.Context
@@ -185,7 +188,7 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 	isAccepted := false
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
-		r.lastContactTick = r.host.loop.tickCount
+		r.lastContactTick, r.replicatedIndex = r.host.loop.tickCount, max(r.replicatedIndex, message.GetIndex())
 		if isAccepted = message.GetCommit() <= r.log.getLastIndex(); !isAccepted {
 			r.markStale("the leader has an acknowledgement for an entry that the log lacks")
 		}

@@ -177,6 +177,8 @@ func (s *storage) recoverReplicas(replay logReplay, diskTrust Trust) (map[ID]rec
 	}
 	recovered, batch := map[ID]recoveredReplica{}, &wal.Batch{}
 	batch.Reset(s.log.GetEndMark().Position)
+	reader := s.log.NewReader()
+	defer reader.Close()
 	for id, state := range states {
 		logged := cmp.Or(replay[id], &loggedState{})
 		logged.record.Trust = min(logged.record.Trust, diskTrust)
@@ -186,7 +188,7 @@ func (s *storage) recoverReplicas(replay logReplay, diskTrust Trust) (map[ID]rec
 			appendJSONRecord(batch, recordReset, id, state.Applied)
 		}
 		for index := state.Applied.Index + 1; index <= logged.log.getLastIndex(); index++ {
-			data, err := readEntryData(s.log, *logged.log.getEntry(index))
+			data, err := readEntryData(reader, *logged.log.getEntry(index))
 			if err != nil {
 				return nil, err
 			}

@@ -14,8 +14,8 @@ const (
 	retainedSegmentCount = 16
 	// maxRetainedEntries bounds the memory of one replica's log index.
 	maxRetainedEntries = 1 << 17
-	// catchUpRetentionFactor extends the retention for a follower that is
-	// catching up, which would otherwise need another snapshot.
+	// catchUpRetentionFactor extends the retention for a follower that is absent
+	// or catching up, which would otherwise need another snapshot.
 	catchUpRetentionFactor = 8
 	diskCheckInterval      = 250 * time.Millisecond
 )
@@ -43,6 +43,9 @@ func (h *Host) truncateLog(end uint64) error {
 	log, retention := h.storage.log, uint64(h.config.LogRetentionBytes)
 	position := end - min(end, retention)
 	earliest := end - min(end, catchUpRetentionFactor*retention)
+	if usage, err := h.config.DataFS.GetDiskUsage(h.config.DataDirectory); err == nil && usage.AvailBytes < 2*retention+uint64(h.config.MinFreeDiskBytes) {
+		earliest = position // the extension must not fill the disk
+	}
 	err = h.awaitLoop(func(done func(error)) {
 		for _, r := range h.getReplicas() {
 			r.relocateEntries(flushed[r], position)
@@ -97,14 +100,16 @@ func (r *replica) relocateEntries(flushedIndex, position uint64) {
 }
 
 // findFirstNeededPosition returns the lowest position that a restart needs, or
-// that an active follower needs and that does not precede earliest.
+// that another replica needs and that does not precede earliest.
 func (r *replica) findFirstNeededPosition(flushedIndex, earliest uint64) uint64 {
 	position := uint64(math.MaxUint64)
 	for index := max(flushedIndex, r.log.base.Index) + 1; index <= r.log.getLastIndex(); index++ {
 		position = min(position, r.log.getEntry(index).position)
 	}
-	if next := r.findSlowestFollowerIndex() + 1; next <= r.log.getLastIndex() && r.log.getEntry(next).position >= earliest {
-		position = min(position, r.log.getEntry(next).position)
+	for _, next := range []uint64{r.findSlowestFollowerIndex() + 1, r.replicatedIndex + 1} {
+		if next > r.log.base.Index && next <= r.log.getLastIndex() && r.log.getEntry(next).position >= earliest {
+			position = min(position, r.log.getEntry(next).position)
+		}
 	}
 	return position
 }
@@ -127,6 +132,9 @@ func (r *replica) findSlowestFollowerIndex() uint64 {
 // compactLog drops the entries before position and those beyond the entry limit.
 func (r *replica) compactLog(flushedIndex, position uint64) {
 	beyondLimit := min(flushedIndex-min(flushedIndex, maxRetainedEntries), r.findSlowestFollowerIndex())
+	if r.replicatedIndex >= r.log.base.Index {
+		beyondLimit = min(beyondLimit, r.replicatedIndex)
+	}
 	r.log.compactTo(max(beyondLimit, r.log.findLastIndexBefore(position)))
 }
 

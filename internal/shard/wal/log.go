@@ -167,27 +167,6 @@ func (l *Log) findSegment(position uint64) (segmentHeader, bool) {
 	return l.segments[next-1], true
 }
 
-// ReadRecord returns the record of size bytes at position. A read that races
-// with the truncation of that position fails.
-func (l *Log) ReadRecord(position uint64, size int) ([]byte, error) {
-	segment, found := l.findSegment(position)
-	if !found {
-		return nil, errTruncated
-	}
-	file, err := l.fs.Open(l.getSegmentPath(segment.Sequence))
-	if err != nil {
-		return nil, err
-	}
-	framed := make([]byte, recordHeaderBytes+size)
-	_, err = file.ReadAt(framed, int64(segmentHeaderBytes+position-segment.Start))
-	if _, found = l.findSegment(position); !found { // the file may have been recycled during the read
-		err = errTruncated
-	} else if err == nil && !segment.verifyChecksum(framed) {
-		err = fmt.Errorf("%w: checksum mismatch at position %d", ErrCorrupt, position)
-	}
-	return framed[recordHeaderBytes:], errors.Join(err, file.Close())
-}
-
 // TruncateBefore drops the segments that end at or before position. Calls must
 // not overlap.
 func (l *Log) TruncateBefore(position uint64) error {

@@ -93,10 +93,12 @@ func TestPowerLossBeforeEveryFileOperation(t *testing.T) {
 func TestTruncationRecyclesFiles(t *testing.T) {
 	disk := vfs.NewMem()
 	log, _ := mustOpen(t, disk)
+	reader := log.NewReader()
+	defer reader.Close()
 	for range 100 {
 		position := log.GetEndMark().Position
 		writeRecords(t, log, 4)
-		record, err := log.ReadRecord(position, len(buildRecord(position)))
+		record, err := reader.ReadRecord(position, len(buildRecord(position)))
 		if err = errors.Join(err, log.TruncateBefore(position)); err != nil || !bytes.Equal(record, buildRecord(position)) {
 			t.Fatalf("reading position %d returned %d bytes and error %v", position, len(record), err)
 		}
@@ -104,7 +106,7 @@ func TestTruncationRecyclesFiles(t *testing.T) {
 	if names, _ := disk.List(testDirectory); len(names) > 3 {
 		t.Errorf("the directory holds %v, expected at most 3 files", names)
 	}
-	if _, err := log.ReadRecord(0, 0); !errors.Is(err, errTruncated) {
+	if _, err := reader.ReadRecord(0, 0); !errors.Is(err, errTruncated) {
 		t.Errorf("reading position 0 returned %v, expected errTruncated", err)
 	}
 }
