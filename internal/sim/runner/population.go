@@ -70,10 +70,7 @@ func (w *worker) prepareRevocations(ctx context.Context) error {
 // runInLockstep waits for the peer workers after each phase.
 func (w *worker) runInLockstep(ctx context.Context, phases ...func(context.Context) error) error {
 	for _, runPhase := range phases {
-		if err := runPhase(ctx); err != nil {
-			return err
-		}
-		if err := w.waitForWorkers(ctx); err != nil {
+		if err := runPhases(ctx, runPhase, w.waitForWorkers); err != nil {
 			return err
 		}
 	}

@@ -108,11 +108,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	for _, runPhase := range phases {
-		if err = runPhase(ctx); err != nil {
-			break
-		}
-	}
+	err = runPhases(ctx, phases...)
 	cancel()
 	w.stopProcesses()
 	if err == nil && w.SavePopulation == "" {

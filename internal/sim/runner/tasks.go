@@ -21,6 +21,16 @@ const (
 	setupRetryDelay  = time.Second
 )
 
+// runPhases stops at the first error.
+func runPhases(ctx context.Context, phases ...func(context.Context) error) error {
+	for _, runPhase := range phases {
+		if err := runPhase(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // runStep calls runTask for each item, parallelism at a time on each core, and prints progress. It
 // stops at the first error.
 func runStep[T any](ctx context.Context, w *worker, name string, parallelism int, items []T, runTask func(context.Context, T) error) error {

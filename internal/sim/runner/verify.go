@@ -42,35 +42,29 @@ func (w *worker) verifyRun(ctx context.Context) error {
 	v := &verifier{worker: w, groups: map[device.GroupID]*auditedGroup{}, sessions: map[int]*transport.Session{}}
 	v.addOwnedGroups()
 	online := w.listOnlineDevices()
-	for _, runPhase := range []func() error{
-		func() error { return w.waitForWorkers(ctx) },
-		func() error {
-			return runReportingStep(ctx, w, "resync siblings", tasksPerCore, w.revocations, resyncSiblings)
+	err := runPhases(ctx,
+		w.waitForWorkers,
+		newReportingStep(w, "resync siblings", w.revocations, resyncSiblings),
+		newReportingStep(w, "read revoked accounts", w.revocations, v.readAccount),
+		func(ctx context.Context) error { return w.resyncDevices(ctx, online) },
+		w.waitForWorkers,
+		v.sendProbes,
+		w.waitForWorkers,
+		newReportingStep(w, "drain devices", online, new(syncRound).drainDevice),
+		func(ctx context.Context) error {
+			return runStep(ctx, w, "sync siblings", tasksPerCore, w.revocations, syncSiblings)
 		},
-		func() error {
-			return runReportingStep(ctx, w, "read revoked accounts", tasksPerCore, w.revocations, v.readAccount)
+		// Any device may resync while it catches up. Such a commit must not fall between the moments at
+		// which two siblings record their state.
+		w.waitForWorkers,
+		newReportingStep(w, "drain siblings", w.revocations, drainSiblings),
+		w.waitForWorkers,
+		func(ctx context.Context) error {
+			return newReportingStep(w, "audit logs", slices.Collect(maps.Values(v.groups)), v.auditGroup)(ctx)
 		},
-		func() error { return w.resyncDevices(ctx, online) },
-		func() error { return w.waitForWorkers(ctx) },
-		func() error { return v.sendProbes(ctx) },
-		func() error { return w.waitForWorkers(ctx) },
-		func() error {
-			return runReportingStep(ctx, w, "drain devices", syncTasksPerCore, online, new(syncRound).drainDevice)
-		},
-		// A background device may resync while it drains. Such a commit must not fall between the
-		// moments at which two siblings record their state.
-		func() error { return w.waitForWorkers(ctx) },
-		func() error {
-			return runReportingStep(ctx, w, "drain siblings", tasksPerCore, w.revocations, drainSiblings)
-		},
-		func() error { return w.waitForWorkers(ctx) },
-		func() error {
-			return runReportingStep(ctx, w, "audit logs", tasksPerCore, slices.Collect(maps.Values(v.groups)), v.auditGroup)
-		},
-	} {
-		if err := runPhase(); err != nil {
-			return err
-		}
+	)
+	if err != nil {
+		return err
 	}
 	for _, r := range w.revocations {
 		w.recorder.Record(&history.History{Revocations: []*history.Revocation{r.record}})
@@ -78,11 +72,11 @@ func (w *worker) verifyRun(ctx context.Context) error {
 	return nil
 }
 
-// runReportingStep is runStep, except that a task's error goes into the report and stops no other task.
+// newReportingStep returns a runStep in which a task's error goes into the report and stops no other task.
 // Many timeouts end the run, because a cluster that has not recovered would delay every task.
-func runReportingStep[T any](ctx context.Context, w *worker, name string, parallelism int, items []T, runTask func(context.Context, T) error) error {
+func newReportingStep[T any](w *worker, name string, items []T, runTask func(context.Context, T) error) func(context.Context) error {
 	var timeoutCount atomic.Int64
-	return runStep(ctx, w, name, parallelism, items, func(ctx context.Context, item T) error {
+	runReportingTask := func(ctx context.Context, item T) error {
 		taskContext, cancel := context.WithTimeout(ctx, 2*operationTimeout)
 		defer cancel()
 		err := runTask(taskContext, item)
@@ -90,7 +84,8 @@ func runReportingStep[T any](ctx context.Context, w *worker, name string, parall
 			return fmt.Errorf("%d tasks timed out, the last: %w", maxReportedErrors, err)
 		}
 		return nil
-	})
+	}
+	return func(ctx context.Context) error { return runStep(ctx, w, name, tasksPerCore, items, runReportingTask) }
 }
 
 // getSession returns a session of user, on a surviving device if the user is revoked.
@@ -191,12 +186,12 @@ func (v *verifier) addRevokedMember(id device.GroupID, r *revocation) {
 // sendProbes connects offline owners as needed, and closes every offline device afterwards.
 func (v *verifier) sendProbes(ctx context.Context) error {
 	groups := slices.DeleteFunc(slices.Collect(maps.Values(v.groups)), func(g *auditedGroup) bool { return g.sendProbe == nil })
-	err := runReportingStep(ctx, v.worker, "send probes", tasksPerCore, groups, func(ctx context.Context, g *auditedGroup) (err error) {
+	err := newReportingStep(v.worker, "send probes", groups, func(ctx context.Context, g *auditedGroup) (err error) {
 		if g.probeSequence, err = g.sendProbe(ctx); err != nil {
 			return fmt.Errorf("group %d: %w", observe.GetGroupKey(g.id[:]), err)
 		}
 		return nil
-	})
+	})(ctx)
 	for _, d := range v.listDevices(func(d *simulatedDevice) bool { return d.Device != nil && !d.isOnline }) {
 		d.Disconnect()
 		d.recordFinalState(&history.Device{}, nil)
@@ -245,6 +240,21 @@ func resyncSiblings(ctx context.Context, r *revocation) (err error) {
 		}
 	}
 	return err
+}
+
+// syncSiblings has the long timeout of runStep, since a stale sibling may have a large backlog on a slow link.
+func syncSiblings(ctx context.Context, r *revocation) error {
+	var tasks sync.WaitGroup
+	for _, s := range r.siblings {
+		if process := s.getLiveProcess(); process != nil {
+			tasks.Go(func() {
+				_, err := process.SyncState(ctx)
+				r.reportError("sync sibling", err)
+			})
+		}
+	}
+	tasks.Wait()
+	return nil
 }
 
 func drainSiblings(ctx context.Context, r *revocation) (err error) {
