@@ -121,6 +121,27 @@ func TestBusyGroupCannotStarveRefresh(t *testing.T) {
 	s.verifyRevocation(phone)
 }
 
+func TestAdministratorRevokesUsersWhoShareGroups(t *testing.T) {
+	s := newScenario(t, nil)
+	var laptops, phones []*fixture.Device
+	var users []string
+	for range 12 {
+		laptop := s.enrolUser("laptop")
+		laptops, users = append(laptops, laptop), append(users, laptop.User())
+		phones = append(phones, s.startDevice(laptop.LinkSibling, laptop.User(), "phone", []option{s.withLink(50*time.Millisecond, 20)}))
+	}
+	s.createGroups(3, users...)
+	var statusReaders []func() *korvelv1.RevocationStatus
+	for _, laptop := range laptops {
+		statusReaders = append(statusReaders, s.revokeAsAdministrator(laptop))
+	}
+	for _, getStatus := range statusReaders {
+		s.waitUntil("the revocation is done", func() bool { return getStatus().Done })
+	}
+	s.verifyDelivery(s.colleague, phones...)
+	s.verifyDelivery(phones[0], phones[1:]...)
+}
+
 var stolenDeviceActions = []string{
 	"send", "commit", "hijack_leaf", "upload_key_packages", "create_groups",
 	"race_inner_commits", "rejoin", "malformed_commit", "revoke_owner",

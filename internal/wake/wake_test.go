@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,6 +42,8 @@ type hookTest struct {
 	ctx     context.Context
 	wakes   chan wake.Wake
 	refused sync.Map
+	// While blocksOrdinaryPosts is set, only a post of revocations gets a response.
+	blocksOrdinaryPosts atomic.Bool
 }
 
 func startHookTest(t *testing.T) *hookTest {
@@ -79,6 +82,9 @@ func (h *hookTest) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	for _, received := range body.Wakes {
 		h.wakes <- received
+	}
+	if h.blocksOrdinaryPosts.Load() && body.Wakes[0].Reasons[0] != "revocation" {
+		<-h.ctx.Done()
 	}
 }
 
@@ -162,4 +168,16 @@ func TestRevocationWakeRepeatsUntilDone(t *testing.T) {
 		t.Fatal(err)
 	}
 	h.waitForWake("pending", "revocation")
+}
+
+func TestRevocationWakeOvertakesUnansweredPosts(t *testing.T) {
+	h := startHookTest(t)
+	h.blocksOrdinaryPosts.Store(true)
+	laptop, _ := h.enrolWithSleepingPhone("kofi")
+	requireValue(laptop.CreateGroup(h.ctx))
+	h.waitForWake("kofi", "membership")
+	requireValue(laptop.Revoke(h.ctx, laptop.ID()))
+	if found, _ := h.waitForWake("kofi", "revocation"); len(found.Reasons) != 1 {
+		t.Errorf("wake is %v, expected no other reason than the revocation", found)
+	}
 }

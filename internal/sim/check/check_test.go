@@ -120,6 +120,10 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"P4", "used: true", func(h *H) { h.Generations[3].First = 0 }},
 		{"P4", "did not converge", func(h *H) { h.Streams[1].Sequence = 4 }},
 		{"P4", "did not converge", func(h *H) { h.Streams[1].Epoch = 1 }},
+		{"P4", "and sibling 3 at 3, 1, b", func(h *H) {
+			h.Devices = append(h.Devices, &history.Device{Index: 3, Drained: true})
+			h.Streams = append(h.Streams, &history.Stream{Device: 3, Group: testGroup, Sequence: 3, Epoch: 1, Authenticator: 11})
+		}},
 		{"P4", "state digests", func(h *H) { h.Devices = append(h.Devices, &history.Device{Index: 3, Drained: true, StateDigest: 1}) }},
 		{"P5", "forked", func(h *H) { appendObservation(h, 1).Authenticator++ }},
 		{"P5", "but applied", func(h *H) { h.Attempts[addAttempt].Code = korvelv1.Error_UNAVAILABLE }},
