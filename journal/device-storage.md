@@ -30,9 +30,19 @@ Peak RSS of a cold sibling in 3,000 groups, on a busy shared machine.
 The first guess, that loaded states were the memory, was incomplete: the limit alone gained nothing. The likely cause was 3,000
 waiting goroutines whose stacks had grown in the cryptography; stacks were not measured directly.
 
-The last change is kept, although its median is 9% slower, which is within the noise. `MaxLoadedGroups` stays at 4,096, because
-loading was 0.69 s of a cold refresh's 3.1 s of CPU and a running device should not pay that.
+The last change is kept, although its median is 9% slower, which is within the noise.
 
-## Miss
+A running device, with every group loaded before the report, still peaked at 195 to 365 MB. Once refreshes had no goroutine before
+their turn, a heap profile showed the subtrees that each commit had loaded, and the limit began to work. `device/testdata/refresh.toml`,
+three alternating runs on 8 shared cores:
 
-The simulator's siblings have every group loaded before the report, and record a history. They peak at 195 to 365 MB.
+| `MaxLoadedGroups` | Peak RSS, of which 44 MB is the simulator's executable | Report to done |
+|---|---|---|
+| 4,096 | 203, 210, 197 MB | 1.28, 1.38, 1.61 s |
+| 512, the default | 131, 133, 132 MB | 1.12, 1.31, 1.70 s |
+
+## Write delay
+
+A device that followed 75 commits and 200 messages a second wrote 3.1 MB/s, because the hot groups' state was written every 200 ms.
+With 2 s it wrote 1.8 MB/s, and its CPU time did not change (one run each). The delay is now 1 s, since it also prolongs the life of
+consumed secrets on disk.

@@ -19,3 +19,17 @@ earlier device's revocation, and `WatchRevocation` waited 500 ms for a push abou
 reads the status at once. A recovered device also downloaded each group's old join before it resynced. Skipping that, in
 three alternating runs with cluster and device on two cores, changed 3,000 groups from 7.1, 7.5 and 5.8 s to 5.6, 5.6 and
 6.0 s, and 150 groups from 438, 470 and 320 ms to 420, 348 and 245 ms.
+
+## Other sizes, and a link with latency
+
+On loopback, 20, 700 and 9,000 groups and 7 and 1,300 members showed no gap: the times grew about linearly. Loopback hid the real one.
+With `-round-trip 50ms`, windows that counted requests (64 in the background, 128 for a call) left the link idle. Background requests
+are now weighed by their expected bytes, and calls with small replies run 1,024 at once.
+
+| 1,700 groups, 50 ms, 50 Mbit/s; one run each, ms | Before | After |
+|---|---|---|
+| Sync with nothing new | 801 | 187 |
+| Reconnect and read 5,000 messages | 1,673 | 679 |
+| Reconnect and read 50,000 messages, bound by the link's rate | 5,303 | 5,321 |
+| Create a group of 1,300, claims included | 942 | 594 |
+| Link, unchanged: it downloads 128 trees at a time | 2,359 | 2,169 |

@@ -23,10 +23,30 @@ A resync downloads about 3.1 KB a group, and a commit is about 1.4 KB, so bytes 
 also costs a write in the account's log, and cannot be combined with other users' refreshes. The roofline for 9.3 MB is 1.5 s,
 plus 0.4 s to connect and report and 0.15 s for the last attempt. The window, at about 1,350 groups/s, is the likely rest.
 
+## Where to switch
+
+The same sibling, with the groups of `siblings.toml`, on 6 shared cores; one run each. The bytes are steadier than the times.
+
+| Missed commits per group | Always replay | Always resync |
+|---|---|---|
+| 1 | 5.8 MB, 2.5 s | 10.3 MB, 3.3 s |
+| 2 | 9.8 MB, 2.6 s | 10.4 MB, 2.3 s |
+| 4 | 18.2 MB, 3.5 s | 10.3 MB, 2.5 s |
+| 8 | 35.5 MB, 6.1 s | 10.4 MB, 2.3 s |
+
+The two break even at two commits, where their bytes are equal. A message is much smaller than a commit, and a device knows only the
+number of records that it has missed.
+
 ## Decision
 
-Replay up to 4 records plus one per 8 members, within the service's byte limit. Otherwise resync. The term per member is an
-estimate, not a measured optimum: a pruned tree grows with the blank part of the tree, up to the whole tree.
+With more than 4 records plus one per 8 members, resync. Otherwise ask for the backlog, but only if all of it is smaller than the pruned
+tree, whose size the device computes from its old tree. A refusal costs a round trip and no records. A group of more than 512 members
+replays up to the service's limit, because a resync cannot share its epoch with other users' refreshes.
+
+At 8 missed commits per group, the limit in records alone took 19.4 MB and 3.7 s, and the limit in bytes 9.2 MB and 2.4 s. Compressing
+the pruned tree accounts for 1.2 MB of that.
+
+On an idle 32-core machine, 60,000 missed commits took 2.01 s and 600,000 took 2.08 s (one run each).
 
 ## What failed
 

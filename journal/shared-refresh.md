@@ -8,12 +8,13 @@ siblings are online.
 ## Design
 
 All siblings sort the groups alike. The one that made the inner Remove works from the start, through every group. Each of the k
-others takes every k-th group from the end, up to an equal share, and everybody skips a group that is already refreshed. Nothing
-waits for an absent sibling. The first 384 groups are never shared. Any sibling takes over everything after 1.5 s without progress.
+others works from the end, first through its own stripe of 1/k of the groups and then through the other stripes. Everybody skips a
+group that is already refreshed, so they meet wherever their speeds decide, and nothing waits for an absent sibling. The first 256
+groups are never shared. Any sibling takes over everything after 1.5 s without progress.
 
-## Measurements
+## The first version gained nothing
 
-Two surviving siblings with 4 cores and 50 ms each, 3,000 groups of mean size about 30, three nodes on one shared 32-core machine.
+It gave each helper a fixed share. Two surviving siblings with 4 cores and 50 ms each, 3,000 groups of mean size about 30, three nodes on one shared 32-core machine.
 
 | Version and load | Link | One sibling | Shared |
 |---|---|---|---|
@@ -29,11 +30,33 @@ skip nothing: 1,212 of them lost to the sibling's. The saturated runs mostly mea
 
 With the window, the work does split: the reporter made about 1,900 attempts instead of 3,000 and uploaded 2.4 to 2.7 MB instead of
 3.5 to 3.7 MB. The expected halving of the time did not follow. The likely bound, by calculation only, is the downlink: every commit
-is pushed to every sibling, its author included, and 3.5 MB take 3.5 s at 8 Mbit/s either way. Not pushing a commit back to its
-author would remove that bound, and has not been built.
+is pushed to every sibling, its author included, and 3.5 MB take 3.5 s at 8 Mbit/s either way.
+
+## What made it work
+
+`korvel-sim run device/testdata/refresh.toml`: two siblings, 3,000 groups, 7.8 MB of commits. All processes share 8 cores of a
+busy machine, so the link was cut to 8 Mbit/s to make it the bottleneck. Each row removes one change; three rounds, in turn.
+
+| Version | Report to done | Uploaded by the reporter |
+|---|---|---|
+| All changes | 3.98, 3.99, 4.02 s | 3.7 MB |
+| No sharing | 7.34, 7.32, 7.30 s | 7.2 MB |
+| The user's own commits pushed, instead of announced | 9.13, 8.77, 8.69 s | 7.4 MB |
+| No limit of 64 unsent commits (`refresh-pipeline.md`) | 4.93, 4.92, 4.95 s | 4.5 MB |
+| No compression | 4.24, 4.25, 4.27 s | 4.1 MB |
+| The first version (a50b01f; 8 cores of another machine) | 11.9, 11.8, 11.9 s | |
+
+The guess about the downlink was right, and the effect was worse than calculated: the news that a group was refreshed queued behind
+the pushed commits, so both siblings uploaded nearly everything. The gateway now announces all of the user's commits during a
+revocation, not only the author's own. With more than two siblings the others' commits would still have filled the downlink.
+
+At 50 Mbit/s the 8 cores are the limit: 1.12, 1.31 and 1.70 s shared, against 1.38, 1.90 and 2.13 s, alternating while the machine's
+load rose.
 
 ## Decision
 
-Sharing is on, and `DisableSharedRefresh` turns it off. The evidence is weak: it was about 30% faster when the reporter was short of
-CPU, 4 to 8% slower otherwise, and about 40% slower on a slow link under overload. There is no comparison on an idle machine.
-`korvel-sim run device/testdata/refresh.toml` isolates this path.
+Sharing is on, and `DisableSharedRefresh` turns it off. It has three costs:
+
+- 100 to 170 duplicate commits where the siblings meet.
+- Each sibling fetches the other's commits after the refresh, which took 1.3 s. Until then it delivers no later message of those groups.
+- The service fans the commits out to other members in half the time.
