@@ -27,8 +27,35 @@ The product uses `separated`. `batched-index` is faster, by about a quarter of t
 spends on a message. But the prototype has no checksums, recovery, replica snapshots or deletion, all
 of which Pebble provides atomically with the rest of a shard's state, and each would be new code on
 the path of P7. The target of 40,000 messages a second gains half a core from it across three replicas.
-It is the next step if message CPU becomes the limit. Its lead should grow with the stored data, since
-a deeper tree rewrites each key more often; that was not measured.
+
+## Long runs
+
+18 million records (8.5 GB) with memtables and segments of 32 MiB, one run each on 4 cores of a busy machine:
+
+| Layout | Append, µs | Write amplification | Fetch, µs |
+|---|---|---|---|
+| `separated`, `-reference-depth 100` (the earlier setting) | 9.5 | 1.65 | 378 |
+| `separated`, depth 1,000 (kept) | 8.0 | 1.32 | 415 |
+| The same with blocks of 4 KiB instead of 16 | 9.2 | 1.34 | 317 |
+| `segments` | 6.5 | 1.20 | 187 |
+| `batched-index` | 3.8 | 1.12 | 165 |
+
+The short runs had hidden that Pebble copies the bodies once 100 blob files overlap. The lead of
+`batched-index` did not grow as we had expected: it is still about 4 µs per replica, or 0.5 of the 4.0
+cores at 40,000 messages/s. That would just reach half of NATS's cores in that benchmark. But with real
+traffic (25,000 users on three nodes), all flushes and compactions together took 4.4% of a node's CPU.
+So bodies stay in Pebble, and the segment layouts stay prototypes.
+
+Cheaper changes, in `benchmarks/throughput` at saturation on three one-core nodes, alternating runs of 14 s:
+
+| Change | CPU per message, µs |
+|---|---|
+| None | 36.9, 35.0, 35.0 |
+| A write buffer of 256 KiB for table and blob files (kept) | 33.1, 31.8, 34.2 |
+| That, and memtables of 64 MiB with a cache of 512 MiB (kept) | 30.8, 27.9, 27.7 |
+| The buffer, and blocks of 32 KiB (not kept: point reads copy twice as much) | 30.7, 29.9, 33.1 |
+
+Larger memtables also postpone compactions, so a run this short overstates their gain.
 
 ## The whole path
 

@@ -67,6 +67,53 @@ but `WaitReady` waited for each shard in turn with a 20 ms poll. It now probes a
 A 50-node benchmark run, with 4 s of fixed waits, fell from 18.7, 17.9 and 18.1 s to 6.1, 6.2 and 6.7 s.
 100 complete nodes were timed again only on 12 shared cores at a load average above 200: 49 to 90 s.
 
-Planning takes 9 ms for 100 nodes and 480 ms for 1,000 (six shards per node), so it runs only when its
-inputs change. Each change sends the whole topology to every node. That is quadratic, and is the first
-thing to replace near 1,000 data nodes.
+The cause in complete nodes was the readiness check: each node called every shard, which connected all
+pairs of nodes. It now samples 24 shards. 100 nodes start in 5.9 s and 30 in 1.2 s on an idle 32-core
+machine (one run; the old check was not timed there). On 4 cores 100 nodes still need 84 s, because
+their heartbeats alone take that many cores.
+
+Planning took 9 ms for 100 nodes and 480 ms for 1,000 (six shards per node). Skipping the search for a
+replica that no node could improve on made that 2.6 and 31 ms. Each change also sent the whole topology
+to every node; a report is now answered with the changes since the node's version, under 1 KB for a few
+moves. The placement log and each node's `topology.json` still hold whole topologies, which is linear.
+
+## One period for the whole node
+
+With complete nodes, `benchmarks/throughput` needed 160 µs per message at 40,000/s and 50 at saturation.
+The difference was system calls, wake-ups and Raft rounds with a few commands each. The limit of 1,000
+writes/s applied to each connection, so it allowed 46,000 on a node with 23 peers. Package `pacing`
+replaced that limit and the delay per shard.
+
+Independent timers make a request wait half a period at each stage. Placing the stages one after another
+on a wall-clock grid makes it wait once. A prototype with fixed settings, 30,000 groups, single runs of
+5 s on an idle machine:
+
+| Variant | Cores | p50, p99 in ms |
+|---|---|---|
+| Before (two runs) | 6.4, 6.3 | 5.2, 10.7 |
+| Forwarding and Raft rounds every 6 ms | 4.4 | 8.0, 14.5 |
+| Also reads of busy client connections (kept) | 3.6 | 9.4, 18.9 |
+| That, and replies between nodes wait 0.3 ms | 3.6 | 9.4, 21.9 |
+| That, and responses to clients wait 1 ms | 3.6 | 10.3, 20.0 |
+| The last with a period of 8 ms | 3.2 | 12.1, 26.4 |
+| 8 ms and 6 group shards instead of 16 | 3.1 | 12.2, 25.1 |
+| 8 ms and 2 cores per node | 2.9 | 13.0, 35.0 |
+| No pacing, 2 cores per node | 4.2 | 6.9, 40.1 |
+
+6 ms is the longest period within the p99 goal of 20 ms; it doubles the median. Paced reads help only
+connections that carry many sessions. The stages are 1.5 ms apart instead of the prototype's 1 ms,
+because Go's timers can be 1 ms late and a request that misses a stage waits a whole period. Replies and
+log writes wait a twelfth of a period. That gained nothing here, and is meant to bound their rate when
+replies complete one by one or clocks disagree.
+
+The product, with 100,000 groups, needs 4.0 cores against 7.05 for NATS: 57%, not the half that was the
+goal. At saturation a message costs 41 µs, so the floor is 1.6 cores. In a profile at 4.2 cores, applying
+took 21%, flushes and compactions 21%, client reads, decoding and writes about 25%, the scheduler 7%,
+peer connections 8% and Raft 6%.
+
+Not adopted:
+
+| Option | Result |
+|---|---|
+| Huge pages for the heap | 92.3, 92.6, 91.1 against 93.6, 95.2, 94.5 µs per message, alternating |
+| `O_DIRECT` for the log | In a loop of 60 KB synced writes, 100-125 µs of CPU against 125-206 for a recycled segment and 214-294 for a new one. Catching up a follower would mix cached reads with direct writes |

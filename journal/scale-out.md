@@ -2,24 +2,54 @@
 
 ## Method
 
-Commit 5ab6d17. Virtual machines of 4 cores, whose network tunnels use the same cores and whose
-speeds differ by up to 2x. Four group shards per node. One `benchmarks/throughput` generator per
-three nodes, each a closed loop of 8,192 messages of 400 B over 10,000 Zipf groups, in phases of 6 s.
+Virtual machines of 4 cores, whose network tunnels use the same cores and whose speeds differ by up
+to 2x. Four group shards per node, and one `benchmarks/throughput` generator per three nodes: a closed
+loop of 400 B messages over its own Zipf groups. Each row is one run, on different machines.
 
-| Nodes | Messages/s in each phase | Share of linear (medians) | p99 |
+| Commit | Change | Messages/s on 3, 6, 12, 24 nodes | Share of linear |
 |---|---|---|---|
-| 3 | 88,507; 71,963; 93,456 | | 0.3-0.8 s |
-| 6 | 124,930; 142,179; 145,373 | 80% | 1.2-1.5 s |
-| 12 | 211,447; 194,036; 175,206 | 55% | 1.5-3.2 s |
-| 24 | 301,228 | 43% | 1.2-5.7 s |
+| 5ab6d17 | | 89k, 142k, 194k, 301k | 80, 55, 43% |
+| c6fc4e8 | Pacing, balancing by CPU, a limit per group in the generator | 109k, 158k, 299k, about 520k | 73, 68, 60% |
+| 47392c8 | Cheaper flushes, congestion counted as load, redraws | 115k, 175k, 290k, 581k | 76, 63, 63% |
 
-At 24 nodes the first phase drained too slowly for the second to start on time, so that row has one
-phase and its messages were not read back. The other rows were verified.
+The first row has phases of 6 s, and its messages on 24 nodes were not read back. The others are the
+medians of the last three of eight phases of 10 s. The changes of a row were not measured apart.
 
-## Findings
+## Causes
 
-- The first attempt measured nothing: the generator treated `OVERLOADED` as fatal.
-- The median stays at 55-97 ms while the p99 grows. Our reading, not confirmed by a profile, is that
-  the closed loop's window collects on the shards of the slowest machine and the others then idle.
-  Placement balances counts of replicas and leaders, not load, so nothing moves work away.
-- The 80% goal is met at 6 nodes only. Balancing by measured load has not been tried.
+**The first guess, placement by count, was only a part.** 24 equal one-core nodes on one machine served
+154,000 messages/s with a p99 of 11 s, where 3 served 96,000. The closed loop's window collects in the
+hottest group. Once a sender's cursor is more than 2,048 records behind, its duplicate check was a scan,
+which slowed that group further. On three nodes this gave 11,000/s; with at most 1,000 messages in
+flight per group, 64,000/s.
+
+**Waiting at that limit was wrong too.** An overloaded shard's hottest groups are served last, so one
+group stopped a whole generator for up to 39 s, also before any shard had moved. The generator now draws
+another group and counts that. Redraws were at most 0.1% of the messages in the last row.
+
+**CPU use hardly shows the limiting node.** At c6fc4e8 every node reported 73 to 87%, because faster
+nodes spend their spare time on smaller batches: one synced its log 13,900 times and another 3,800. The
+slow one had 30 write stalls. So a node now adds the time for which it is congested, and flushes are
+cheaper (`message-storage.md`). No node had more than 5 stalls afterwards.
+
+**The machine's CPU use is wrong under a CPU set.** Two nodes on one core each reported 50% and ended
+with 10 leaderships each of 29. Measured on the cores that they may use, they report 95% and keep 2.
+
+## Balancing
+
+Moving leaders alone is too little, since every replica pays for storage. `load_balancer.go` moves
+leaderships first and then follower replicas, and records each move as an offset, so that balancing by
+count does not undo it. In the model of its test (24 nodes, a quarter at half speed, 4% noise), the
+throughput goes from 54 to 90% of the ideal in two rounds, and nothing moves after the eleventh.
+
+On 24 machines the phases gave 439k, 540k, 596k, 584k, 585k, 564k, 581k and 592k. Three nodes also rose
+from 86k to 120k after their first phase, so warm-up is part of that; no run had balancing off.
+
+## What remains
+
+The goal of 80% is missed. Throughput doubles from 12 to 24 nodes; the loss is between 3 and 12.
+A node's process spends about 54 µs per message with 3 nodes and 74 with 24. With three, a third of the
+requests are local and every frame between two nodes carries a third of all shards. With 24, 96% are
+forwarded, and a node makes about five times as many peer writes. In one profile each, peer connections
+grew from 10 to 19% of the process. Every machine had 2.7 to 3.2 of its 4 cores busy at every size, 0.4
+to 0.5 of them in the tunnel. Why the last core stays idle is not established.

@@ -149,5 +149,9 @@ func (b *benchmark) restartNode(ctx context.Context, eraseDisk bool) error {
 	if err = errors.Join(err, node.Restart()); err != nil {
 		return err
 	}
-	return b.cluster.WaitHealthy(ctx)
+	for { // a large rebuild outlasts the timeout of one wait
+		if err := b.cluster.WaitHealthy(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+	}
 }

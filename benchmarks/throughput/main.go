@@ -1,4 +1,4 @@
-// Command throughput measures durable message appends on three local server processes, of Korvel
+// Command throughput measures durable message appends on local server processes, of Korvel
 // or of NATS JetStream, with the same load generator. It prints one JSON line for each phase and
 // then checks the acknowledged messages against the stored ones. It runs on Linux only.
 // With -profile it uses a running Korvel cluster instead.

@@ -60,6 +60,7 @@ func TestFollowerRetainsTheLogForAnAbsentVoter(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3, func(config *Config) { config.Tuning.LogRetentionBytes = 2 << 20 })
 	w := c.startWorkload()
+	c.machines[3].node.host.HandOverLeadership(t.Context()) // one led shard would retain the whole log
 	c.killNode(1)
 	w.waitForAppends(1000)
 	c.killNode(2)
