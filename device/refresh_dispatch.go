@@ -24,8 +24,8 @@ const (
 	// The refresh order starts with the groups that are likely to need several round trips, which are
 	// those not yet joined and those with the most epochs. The largest groups follow.
 	busiestGroupCount, largestGroupCount = 32, 8
-	// unsharedGroupCount is about what the first sibling sends before another can have started.
-	unsharedGroupCount = 256
+	// maxUnsharedGroups is about what the first sibling sends before another can have started.
+	maxUnsharedGroups = 256
 )
 
 // refreshWindows bound the refreshes of one connection that have not lost an epoch race.
@@ -53,7 +53,7 @@ func (d *Device) dispatchRefreshes(ctx context.Context) error {
 	r.isOrderOutdated.Store(false)
 	groups := d.sortGroups()
 	err = c.dispatchGroups(r, groups, r.enabledCount.Load())
-	if share := r.share.Load(); share != nil {
+	if share := r.share.Load(); share != nil && len(groups) > maxUnsharedGroups {
 		for offset := 0; offset < share.helperCount && err == nil; offset++ {
 			err = c.dispatchGroups(r, selectStripe(groups, (share.index+offset)%share.helperCount, share.helperCount), share.revocationCount)
 		}
@@ -84,9 +84,9 @@ func (d *Device) sortGroups() []*group {
 	return groups
 }
 
-// selectStripe returns one of stripeCount interleaved parts of the shared groups, in reverse order.
+// selectStripe returns one of stripeCount interleaved parts of groups, in reverse order.
 func selectStripe(groups []*group, stripeIndex, stripeCount int) (stripe []*group) {
-	for _, g := range slices.Backward(groups[min(unsharedGroupCount, len(groups)):]) {
+	for _, g := range slices.Backward(groups) {
 		if int(crc32.ChecksumIEEE(g.id[:])%uint32(stripeCount)) == stripeIndex {
 			stripe = append(stripe, g)
 		}

@@ -11,7 +11,6 @@ import (
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/fixture"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // countRefreshAttempts counts the refresh attempts, by external commit or not, in count.
@@ -73,8 +72,8 @@ func TestLargeBacklogIsReadAfterARefreshByResync(t *testing.T) {
 	}
 }
 
-func TestSiblingRefreshesItsShareWithoutTakeover(t *testing.T) {
-	const groupCount, shareSize = 266, 10
+func TestSiblingCompletesASharedRefreshWithoutTakeover(t *testing.T) {
+	const groupCount = 266
 	h := newHarness(t)
 	laptop := h.enrolUser()
 	h.requireNoError(fixture.RunParallel(h.ctx, groupCount, func(ctx context.Context, _ int) error { return getError(laptop.CreateGroup(ctx)) }))
@@ -84,13 +83,9 @@ func TestSiblingRefreshesItsShareWithoutTakeover(t *testing.T) {
 		config.TakeoverTimeout, config.MaxLoadedGroups = time.Hour, 4
 	})
 	h.requireSuccess(phone.Revoke(h.ctx, laptop.ID()))
-	var status *korvelv1.RevocationStatus
-	h.waitUntil("the tablet's share is refreshed", func() bool {
-		status, _ = tablet.GetRevocation(h.ctx, laptop.ID())
-		return status.GetRefreshedCount() >= shareSize
-	})
-	if status.PendingCount != groupCount-shareSize || attemptCount.Load() != shareSize {
-		t.Errorf("%d groups are pending after %d attempts, expected a share of %d", status.PendingCount, attemptCount.Load(), shareSize)
+	h.requireSuccess(tablet.WatchRevocation(h.ctx, laptop.ID(), nil))
+	if attemptCount.Load() != groupCount {
+		t.Errorf("the tablet made %d attempts, expected %d", attemptCount.Load(), groupCount)
 	}
 	phone = h.reopenDevice(phone, phone.Config.Store)
 	h.requireSuccess(phone.WatchRevocation(h.ctx, laptop.ID(), nil))

@@ -9,8 +9,8 @@ siblings are online.
 
 All siblings sort the groups alike. The one that made the inner Remove works from the start, through every group. Each of the k
 others works from the end, first through its own stripe of 1/k of the groups and then through the other stripes. Everybody skips a
-group that is already refreshed, so they meet wherever their speeds decide, and nothing waits for an absent sibling. The first 256
-groups are never shared. Any sibling takes over everything after 1.5 s without progress.
+group that is already refreshed, so they meet wherever their speeds decide, and nothing waits for an absent sibling. A refresh of at most
+256 groups is not shared. Any sibling takes over everything after 1.5 s without progress.
 
 ## The first version gained nothing
 
@@ -52,6 +52,9 @@ revocation, not only the author's own. With more than two siblings the others' c
 
 At 50 Mbit/s the 8 cores are the limit: 1.12, 1.31 and 1.70 s shared, against 1.38, 1.90 and 2.13 s, alternating while the machine's
 load rose.
+
+At first the helpers never touched the first 256 groups. In `siblings.toml` the reporter was killed with one of them unfinished, which
+then waited for the takeover: 4.3 s, although the other groups were refreshed after 1.7 s. Helpers now go through the whole order.
 
 ## Decision
 
