@@ -45,6 +45,9 @@ throughput goes from 54 to 90% of the ideal in two rounds, and nothing moves aft
 On 24 machines the phases gave 439k, 540k, 596k, 584k, 585k, 564k, 581k and 592k. Three nodes also rose
 from 86k to 120k after their first phase, so warm-up is part of that; no run had balancing off.
 
+In a later fault test, balancing during set-up left one of three nodes with 8 of 13 leaderships. A node
+may now gain half as many. The model is unaffected; the table above predates that change.
+
 ## What remains
 
 The goal of 80% is missed. Throughput doubles from 12 to 24 nodes; the loss is between 3 and 12.

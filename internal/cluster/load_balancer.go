@@ -128,13 +128,15 @@ func (b *loadBalancer) selectBetterMove(best loadMove, id shard.ID, source, dest
 
 func (m loadMove) getPeak() float64 { return max(m.sourceUtilization, m.destinationUtilization) }
 
+// shedLeadership lets a node gain only half the maximum offset, because a leader also
+// needs network capacity, which is not measured.
 func (b *loadBalancer) shedLeadership(source *loadedNode) bool {
 	var best loadMove
 	limit := b.getMaxOffset()
 	for _, id := range source.shards {
 		targets := b.topology.Targets[id]
 		for _, follower := range targets[1:] {
-			if destination := b.loadedNodes[follower]; targets[0] == source.ID && max(source.Offset.Leaders, -destination.Offset.Leaders) < limit {
+			if destination := b.loadedNodes[follower]; targets[0] == source.ID && max(source.Offset.Leaders, -2*destination.Offset.Leaders) < limit {
 				best = b.selectBetterMove(best, id, source, destination, leaderMoveMargin)
 			}
 		}
