@@ -69,6 +69,10 @@ a second and elections fell in the same interval; the collector is the likely ca
 Queued fetches now have no goroutine and use at most half the cores, and head queries allocate outside
 the lock that excludes Apply.
 
+The same run with this queue and the smaller tree cache, but also with changes to the gateways, had
+fewer than 1,700 goroutines and 0.1 to 0.8 core-seconds of assists in each 10 s after the kill. The
+restarted node spent about one core in Apply on uncached groups, and half a core on heads once it led shards.
+
 ## Bars of groups that are never created
 
 The next epoch deletes a group's bars, so those of a refused creation stayed for ever. Deleting them
