@@ -58,9 +58,9 @@ func finishSubscriptions(subscriptions []accountSubscription, err error) {
 
 func (t *accountTable) takeBatch(request *servicepb.StreamRequest) func(*servicepb.HeadsResponse, error) {
 	request.UnsubscribeKeys, t.unsubscribeKeys = t.unsubscribeKeys, nil
-	users := takeElements(&t.unverified, t.wake)
+	users := takeElements(&t.unverified, &t.feed)
 	comparisonCount := len(users)
-	subscriptions := takeElements(&t.queued, t.wake)
+	subscriptions := takeElements(&t.queued, &t.feed)
 	for _, subscription := range subscriptions {
 		if s := subscription.session; !s.isEnded() {
 			t.topics[s.user] = append(t.topics[s.user], s)

@@ -14,8 +14,10 @@ import (
 const (
 	// streamPollInterval bounds the time to detect a lost push or a dead leader.
 	streamPollInterval = 500 * time.Millisecond
-	// maxBatchSize bounds the subscriptions, and separately the head comparisons, of one request.
-	maxBatchSize = 1024
+	// The batch size bounds the subscriptions, and separately the head comparisons, of one request. It
+	// grows while a full request takes less than batchLatencyTarget, so round trips limit no backlog.
+	batchLatencyTarget         = 300 * time.Millisecond
+	minBatchSize, maxBatchSize = 1024, 8192
 	// A request costs the leader a round of heartbeats, so a busy node collects changes for this many
 	// periods of its pacer.
 	batchPeriodCount = 4
@@ -54,6 +56,7 @@ type feed struct {
 	streamID      uint64 // 0 while no stream is open
 	requestNumber uint64
 	pushCount     uint64
+	batchSize     int
 
 	inboxMutex sync.Mutex
 	inbox      [][]byte // encoded pushes
@@ -101,16 +104,23 @@ func (f *feed) sendBatch(ctx context.Context) {
 	finishBatch := f.table.takeBatch(request)
 	f.mutex.Unlock()
 
+	start := readClock()
 	heads, err := f.callLeader(ctx, request)
 
 	f.mutex.Lock()
+	isFull := len(request.Subscribe.Topics) >= f.batchSize
+	if isFull && readClock()-start < batchLatencyTarget {
+		f.batchSize = min(2*f.batchSize, maxBatchSize)
+	} else {
+		f.batchSize = max(f.batchSize/2, minBatchSize)
+	}
 	if err != nil {
 		f.streamID = 0
 	}
 	finishBatch(heads, err)
 	f.mutex.Unlock()
 	if err == nil {
-		if len(request.Subscribe.Topics) < maxBatchSize {
+		if !isFull {
 			shard.SleepContext(ctx, batchPeriodCount*f.gateway.pacer.GetPeriod())
 		}
 		f.wake.wait(ctx, time.After(streamPollInterval))
@@ -174,16 +184,16 @@ func (f *feed) receivePush(push *servicepb.Push) {
 	f.table.deliverPush(push)
 }
 
-// takeElements removes up to maxBatchSize elements from queue, and notifies wake if more remain.
-func takeElements[T any](queue *[]T, wake wakeSignal) []T {
+// takeElements removes up to f.batchSize elements from queue, and wakes f if more remain.
+func takeElements[T any](queue *[]T, f *feed) []T {
 	taken := *queue
-	if len(taken) <= maxBatchSize {
+	if len(taken) <= f.batchSize {
 		*queue = nil
 		return taken
 	}
-	wake.notify()
-	*queue = taken[maxBatchSize:]
-	return taken[:maxBatchSize:maxBatchSize]
+	f.wake.notify()
+	*queue = taken[f.batchSize:]
+	return taken[:f.batchSize:f.batchSize]
 }
 
 // wakeSignal wakes one goroutine. Its capacity is 1.

@@ -119,7 +119,7 @@ func Start(config Config) *Gateway {
 }
 
 func (g *Gateway) startFeed(f *feed, id shard.ID, table topicTable) {
-	f.gateway, f.id, f.table, f.wake = g, id, table, make(wakeSignal, 1)
+	f.gateway, f.id, f.table, f.wake, f.batchSize = g, id, table, make(wakeSignal, 1), minBatchSize
 	maxSize := max(minWindowSize, int(g.admission.getMaxShardBytes()/requestOverheadBytes))
 	g.shardWindows[id] = shardWindows{newWindow(shortLatencyTarget, maxSize), newWindow(shortLatencyTarget, maxSize), newWindow(otherLatencyTarget, maxSize)}
 	g.goroutines.Go(func() { f.run(g.ctx) })

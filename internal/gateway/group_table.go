@@ -109,7 +109,7 @@ func (t *groupTable) failQueued(err error) {
 // takeBatch requests one topic for each head comparison, and then one for each subscription.
 func (t *groupTable) takeBatch(request *servicepb.StreamRequest) func(*servicepb.HeadsResponse, error) {
 	request.UnsubscribeKeys, t.unsubscribeKeys = t.unsubscribeKeys, nil
-	ids, subscriptions := takeElements(&t.unverified, t.wake), takeElements(&t.queued, t.wake)
+	ids, subscriptions := takeElements(&t.unverified, &t.feed), takeElements(&t.queued, &t.feed)
 	comparisonCount := len(ids)
 	entries, users := make([]servicepb.Topic, len(ids)+len(subscriptions)), make([]string, len(subscriptions))
 	for index, subscription := range subscriptions {

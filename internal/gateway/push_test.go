@@ -94,7 +94,7 @@ func TestRecordsMissedInLeaderChangeArePushed(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 		b.returnsMissedRecords = true
 		var ids []groupID
-		for selectGroup := newGroupGenerator(); len(ids) < 3*maxBatchSize; {
+		for selectGroup := newGroupGenerator(); len(ids) < 7*minBatchSize; {
 			if id := selectGroup(); g.getGroupTable(id[:]) == g.getGroupTable(testGroup[:]) {
 				ids = append(ids, id)
 				b.appendRecord(id, nil, []string{"kofi"}, nil)
@@ -103,8 +103,9 @@ func TestRecordsMissedInLeaderChangeArePushed(t *testing.T) {
 		s := connectClient(t, g).openSession("kofi", ids...)
 		b.appendRecord(ids[0], nil, nil, nil)
 		s.expectPushes(2, 2)
+		time.Sleep(4 * streamPollInterval) // resets the batch size
 		b.interceptReply.Store(new(func(request shard.Request, send func()) {
-			if heads := new(servicepb.HeadsRequest); request.Method == servicepb.MethodGetHeads && heads.UnmarshalVT(request.Payload) == nil && len(heads.Topics) == maxBatchSize {
+			if heads := new(servicepb.HeadsRequest); request.Method == servicepb.MethodGetHeads && heads.UnmarshalVT(request.Payload) == nil && len(heads.Topics) >= minBatchSize {
 				b.appendRecord(groupID(heads.Topics[0].Key), nil, nil, nil)
 			}
 			time.AfterFunc(time.Millisecond, send)

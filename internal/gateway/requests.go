@@ -202,6 +202,9 @@ type subscribeCall struct {
 
 func (s *session) subscribe(r request) *korvelv1.Error {
 	g := s.connection.gateway
+	if g.admission.subscriptions.Load() >= g.admission.getMaxShardBytes() && !s.isRefreshing() {
+		return g.shedRequest("subscriptions", "the node has too many unverified subscriptions") // saves decoding them
+	}
 	var input korvelv1.SubscribeRequest
 	if refusal := decodeBody(r, &input); refusal != nil {
 		return refusal
