@@ -45,6 +45,8 @@ type groupTable struct {
 	arena      keyArena
 	queued     []groupSubscription
 	unverified []groupID
+	// retried subscriptions do not wait behind queued ones again.
+	retried []groupSubscription
 	// inFlight holds the topics of the current request, which are kept even without subscribers.
 	inFlight        map[groupID]bool
 	unsubscribeKeys [][]byte
@@ -89,13 +91,16 @@ func (t *groupTable) listSubscribers(topic *groupTopic) []*session {
 	return t.sessionBuffer
 }
 
-func (t *groupTable) isIdle() bool { return len(t.topics)+len(t.queued)+len(t.unsubscribeKeys) == 0 }
+func (t *groupTable) isIdle() bool {
+	return len(t.topics)+len(t.queued)+len(t.retried)+len(t.unsubscribeKeys) == 0
+}
 
 func (t *groupTable) invalidateTopics() {
 	t.unverified = slices.AppendSeq(make([]groupID, 0, len(t.topics)), maps.Keys(t.topics))
 }
 
 func (t *groupTable) failQueued(err error) {
+	t.queued, t.retried = append(t.queued, t.retried...), nil
 	t.queued = slices.DeleteFunc(t.queued, func(subscription groupSubscription) bool {
 		return subscription.session.isEnded() && subscription.call == nil
 	})
@@ -110,6 +115,7 @@ func (t *groupTable) failQueued(err error) {
 func (t *groupTable) takeBatch(request *servicepb.StreamRequest) func(*servicepb.HeadsResponse, error) {
 	request.UnsubscribeKeys, t.unsubscribeKeys = t.unsubscribeKeys, nil
 	ids, subscriptions := takeElements(&t.unverified, &t.feed), takeElements(&t.queued, &t.feed)
+	subscriptions = append(subscriptions, takeElements(&t.retried, &t.feed)...)
 	comparisonCount := len(ids)
 	entries, users := make([]servicepb.Topic, len(ids)+len(subscriptions)), make([]string, len(subscriptions))
 	for index, subscription := range subscriptions {
@@ -139,6 +145,11 @@ func (t *groupTable) applyHeads(ids []groupID, heads []*servicepb.GroupHead, sub
 	now, comparisonCount := readClock(), len(ids)-len(subscriptions)
 	for index, id := range ids {
 		topic, head := t.topics[id], heads[index]
+		if index >= comparisonCount && topic.subscribers.count > 0 && min(head.LastRemovalSequence, head.HeadSequence) > topic.head {
+			// head overtook the push of a removal. Skipping it would verify every subscriber again.
+			t.retried = append(t.retried, subscriptions[index-comparisonCount])
+			continue
+		}
 		if head.HeadSequence > topic.head {
 			t.skipToHead(id, &topic, head, now)
 		}
@@ -197,7 +208,7 @@ func (t *groupTable) skipToHead(id groupID, topic *groupTopic, head *servicepb.G
 }
 
 func (t *groupTable) requeue(subscription groupSubscription) {
-	t.queued = append(t.queued, subscription)
+	t.retried = append(t.retried, subscription)
 	t.wake.notify()
 }
 

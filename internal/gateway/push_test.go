@@ -130,6 +130,13 @@ func TestSubscriptionThatOvertakesAPushCausesNoFetch(t *testing.T) {
 		b.appendRecord(testGroup, nil, nil, nil)
 		connectClient(t, g).openSession("ama", testGroup)
 		s.expectPushes(2, 2)
+
+		b.appendRecord(testGroup, nil, nil, []string{"ama"})
+		removed, second := s.openSession("ama", testGroup), s.openSession("kofi", testGroup)
+		b.appendRecord(testGroup, nil, nil, nil)
+		s.expectPushes(4, 2, 3, 4)
+		removed.expectPushes(3)
+		second.expectPushes(4, 4)
 	})
 }
 
