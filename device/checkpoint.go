@@ -66,6 +66,8 @@ func RestoreCheckpoint(config Config, checkpoint []store.Change, loadTree func(c
 		return nil, err
 	}
 	for _, g := range d.getGroups() {
+		// Unlike a backup, a checkpoint is the device's last state.
+		g.view.isUnverified = false
 		if err := g.restoreState(source, loadTree); err != nil {
 			return nil, fmt.Errorf("%w: group %s: %w", ErrStorage, g.id, err)
 		}

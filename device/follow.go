@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"korvel.example/korvel/device/internal/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -170,6 +169,7 @@ func (g *group) catchUp(ctx context.Context) (err error) {
 
 // ensureCurrent makes the group active and applies the known log. It joins or resyncs if necessary.
 func (g *group) ensureCurrent(ctx context.Context) error {
+	var conflict *korvelv1.Conflict
 	for attemptCount := 0; ; attemptCount++ {
 		if err := g.join(ctx); err != nil {
 			return err
@@ -191,10 +191,11 @@ func (g *group) ensureCurrent(ctx context.Context) error {
 				return &missingLeafError{g.device.User(), g.id}
 			}
 		}
-		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
+		if err := waitBeforeResync(ctx, conflict, attemptCount); err != nil {
 			return err
 		}
-		if _, err := g.attemptResync(ctx); err != nil {
+		result, err := g.attemptResync(ctx)
+		if conflict = result.conflict; err != nil {
 			return err
 		}
 	}

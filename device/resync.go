@@ -102,10 +102,18 @@ func (d *Device) ResyncGroup(ctx context.Context, id GroupID) error {
 			return err
 		} else if result.accepted.Sequence != 0 {
 			return g.ensureCurrent(ctx)
-		} else if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
+		} else if err := waitBeforeResync(ctx, result.conflict, attemptCount); err != nil {
 			return err
 		}
 	}
+}
+
+// waitBeforeResync backs off, unless conflict has reserved the epoch, for which other members wait.
+func waitBeforeResync(ctx context.Context, conflict *korvelv1.Conflict, attemptCount int) error {
+	if conflict.GetReservedMs() > 0 {
+		return nil
+	}
+	return backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay))
 }
 
 // verifyExternalKey schedules a commit, which publishes a new GroupInfo, if publishedKey is not the

@@ -44,7 +44,9 @@ func (w *worker) verifyRun(ctx context.Context) error {
 	online := w.listOnlineDevices()
 	err := runPhases(ctx,
 		w.waitForWorkers,
-		newReportingStep(w, "resync siblings", w.revocations, resyncSiblings),
+		func(ctx context.Context) error {
+			return runStep(ctx, w, "resync siblings", tasksPerCore, w.revocations, resyncSiblings)
+		},
 		newReportingStep(w, "read revoked accounts", w.revocations, v.readAccount),
 		func(ctx context.Context) error { return w.resyncDevices(ctx, online) },
 		w.waitForWorkers,
@@ -227,7 +229,7 @@ func (w *worker) resyncDevices(ctx context.Context, devices []*simulatedDevice) 
 // resyncSiblings precedes the probes, because a malformed commit of another user's stolen device may
 // have locked a sibling out after its own revocation was done. In any other group, a sibling must
 // converge by itself.
-func resyncSiblings(ctx context.Context, r *revocation) (err error) {
+func resyncSiblings(ctx context.Context, r *revocation) error {
 	var groups []device.GroupID
 	for key := range r.worker.malformedCommits.Range {
 		if commit := key.(malformedCommit); commit.sender != r.stolen.User() {
@@ -236,10 +238,10 @@ func resyncSiblings(ctx context.Context, r *revocation) (err error) {
 	}
 	for _, s := range r.siblings {
 		if process := s.getLiveProcess(); process != nil && len(groups) > 0 && isClosed(r.done) {
-			err = errors.Join(err, process.ResyncGroups(ctx, groups))
+			r.reportError("resync sibling", process.ResyncGroups(ctx, groups))
 		}
 	}
-	return err
+	return nil
 }
 
 // syncSiblings has the long timeout of runStep, since a stale sibling may have a large backlog on a slow link.
