@@ -52,7 +52,8 @@ func (d *Device) CreateCheckpoint(saveTree func(*mls.Tree) error) ([]store.Chang
 }
 
 // RestoreCheckpoint returns the device of a checkpoint, disconnected and without a store. loadTree
-// returns the saved tree that has the given hash.
+// returns the saved tree that has the given hash. A checkpoint is not a backup: restoring it twice
+// repeats the key generations of the messages sent in between.
 func RestoreCheckpoint(config Config, checkpoint []store.Change, loadTree func(config *mls.Config, hash []byte) (*mls.Tree, error)) (*Device, error) {
 	if config.Store != nil {
 		return nil, fmt.Errorf("%w: a checkpoint needs Config.Store to be nil", ErrInvalidArgument)
