@@ -30,3 +30,8 @@ Both appeared when several stolen devices sent malformed commits to shared group
 
 Starting all postponed resyncs at once took 6 to over 25 s for 184 devices, because each needs an epoch of its own.
 They now run in sequence within a group.
+
+## Large histories
+The checker first read all files once for every 256 MiB, which is quadratic and took 2 minutes for the first gigabyte.
+Chunks now carry one of 256 partitions, so each byte is decoded once, partitions are checked in parallel, and leaf keys
+are compared across all of them. A history of 6.4 MB, with 163,000 memberships and 1.2 million deliveries, takes 0.63 core-seconds.

@@ -18,7 +18,7 @@ With the pool, lock waits moved to the SDK's CPU limiter and the history recorde
 `machine_cpu_fraction` had hidden that by averaging over cores outside the affinity mask, and now counts only the
 allowed ones.
 
-## Open
+## One queue for all work
 On 28 cores, 88% busy with other work included, p50 was still 4.7 s, and the backlogged worker used only 10.5 cores.
 Whether those two locks or the competing processes set that limit needs a run on an idle machine.
 
@@ -32,3 +32,44 @@ yielded only after refresh jobs. One run each, the second beside a full test run
 | 890ca2d | 9.4 | 401 ms | 24.1 s | 1.80, 3.08 s |
 
 It showed no gain, and strict priority can starve deliveries, so it was reverted.
+
+## Queues by kind of work
+Commit 49322e4 queues a closure for each pushed record instead of a goroutine, reuses the slots' goroutines, and serves
+calls, messages and commit-only backlogs in weighted turns. Three alternating runs on 6 cores, of `headline.toml` cut to
+2,000 users in 40 groups, 750 messages/s and three 560-group revocations by one-core siblings:
+
+| | Worker cores | Acknowledgement p99, ms | Delivery p99, ms | Revocation median, ms |
+|---|---|---|---|---|
+| 21b84ec | 2.34, 2.46, 2.37 | 1,278, 1,966, 1,475 | 1,868, 1,966, 1,999 | 852, 1,013, 885 |
+| 49322e4 | 2.16, 2.07, 2.10 | 94, 86, 70 | 410, 385, 279 | 1,058, 1,193, 1,095 |
+
+Revocations were 20% slower, and we did not establish why. The worker now runs at a lower CPU priority than the
+siblings. That, batches of up to 8 jobs and a GC target of 400% (13% of the worker's time before, 8% after) were not
+timed apart.
+
+## `headline.toml` on one machine is still saturated
+Single runs on a 32-core VM; the second waited 910 core-seconds for its host.
+
+| Commit | Failed calls | Commits/s of 276 | Acknowledgement p50, p99 | Probe's p50, p99 | Cores: worker, nodes, all |
+|---|---|---|---|---|---|
+| Before these changes | 1,599 | 221 | | | |
+| ab150b4 | 34 | 266 | 65 ms, 6.3 s | 13, 104 ms | 12.9, 4.3, 27.8 |
+| 1bba097 | 209 | 252 | 127 ms, 10.5 s | 14, 80 ms | 10.9, 4.5, 26.9 |
+| b7fcdba with the shorter jobs below | 53 | 259 | 92 ms, 8.7 s | 14, 57 ms | 11.8, 4.3, 27.5 |
+
+The rest, about 11 cores, is 90 sibling processes that each verify the hot groups' 76 commits a second with nothing
+shared. The worker spends about 105 µs on each of an estimated 150,000 deliveries a second, a third of it in the X25519
+operations and key derivation that each device must do itself. That is 16 cores, so the demand is about 32 of 32. The
+failed calls are updates, and reconnects that wait for them.
+
+Two changes were tried on 6 overloaded cores and dropped. One slot a core instead of four lowered deliveries from 25,600 to
+20,700 a second (one run each). Jobs of at most 4 records with a yield every 200 µs cut the acknowledgement p50 from 92 and
+270 ms to 30 and 43 ms, but raised the p99 from 9 and 12 s to 23 and 29 s, and lowered throughput by 11 and 18%.
+
+## What verification got wrong
+On separate machines, 12 of 43 revoked users had siblings with different state digests, while every group was verified.
+Background devices were still resyncing while the siblings recorded their states one after the other. Everybody now catches
+up before any sibling records its state, and the checker names the groups that differ.
+
+In one run every revocation seemed to take 14.7 s longer. That fits a step of the wall clock between the starts of the worker
+and of its siblings, which now inherit the worker's offset.

@@ -22,7 +22,7 @@ const (
 	legendMarginFactor = 1.3
 )
 
-// WriteFiles writes revocation_progress.svg and latency.svg to outputDirectory
+// WriteFiles writes revocation_progress.svg, latency.svg and probe_latency.svg to outputDirectory
 // and returns their paths. It omits a figure for which r has no data.
 func WriteFiles(r *report.Report, outputDirectory string) (paths []string, err error) {
 	if err := os.MkdirAll(outputDirectory, 0o750); err != nil {
@@ -31,7 +31,7 @@ func WriteFiles(r *report.Report, outputDirectory string) (paths []string, err e
 	for _, output := range []struct {
 		fileName string
 		draw     func(*plot.Plot, *report.Report) error
-	}{{"revocation_progress.svg", drawRevocationProgress}, {"latency.svg", drawLatency}} {
+	}{{"revocation_progress.svg", drawRevocationProgress}, {"latency.svg", drawTrafficLatency}, {"probe_latency.svg", drawProbeLatency}} {
 		figure, path := plot.New(), filepath.Join(outputDirectory, output.fileName)
 		figure.Add(plotter.NewGrid())
 		figure.Legend.Padding = vg.Points(3)
@@ -93,13 +93,22 @@ func drawRevocationProgress(figure *plot.Plot, r *report.Report) error {
 	return nil
 }
 
-func drawLatency(figure *plot.Plot, r *report.Report) error {
+func drawTrafficLatency(figure *plot.Plot, r *report.Report) error {
 	figure.Title.Text = "Latency in each second: " + r.Workload
+	return drawLatency(figure, r.Timeline, r.Faults)
+}
+
+func drawProbeLatency(figure *plot.Plot, r *report.Report) error {
+	figure.Title.Text = "Latency of the probe in each second: " + r.Workload
+	return drawLatency(figure, r.Probe.Timeline, r.Faults)
+}
+
+func drawLatency(figure *plot.Plot, timeline []report.Latencies, faults []report.Fault) error {
 	figure.X.Label.Text, figure.Y.Label.Text = "Time in the measured phase (s)", "Latency (ms)"
 	figure.Y.Scale, figure.Y.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: -1}
 	labels := [...]string{"acknowledgement p99", "acknowledgement p50", "delivery p99", "delivery p50"}
 	var series [len(labels)]plotter.XYs
-	for second, entry := range r.Timeline {
+	for second, entry := range timeline {
 		for index, value := range [...]float64{entry.AckMs.P99, entry.AckMs.P50, entry.DeliveryMs.P99, entry.DeliveryMs.P50} {
 			if value > 0 { // Zero means that the second has no sample.
 				series[index] = append(series[index], plotter.XY{X: float64(second) + 0.5, Y: value})
@@ -116,7 +125,7 @@ func drawLatency(figure *plot.Plot, r *report.Report) error {
 	}
 	figure.Y.Min = math.Pow(10, math.Floor(math.Log10(figure.Y.Min)))
 	figure.Y.Max = math.Pow(10, math.Floor(math.Log10(figure.Y.Max))+1)
-	return shadeFaults(figure, r.Faults)
+	return shadeFaults(figure, faults)
 }
 
 // shadeFaults marks the interval of each fault, in one colour for each kind.
