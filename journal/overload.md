@@ -63,13 +63,46 @@ could take one to its minimum, a single large one then filled it, and refused cl
 After these changes, one more run of `workloads/overload.toml`, with the nodes' core shared with other work, finished its
 revocations in 1.1 to 5.0 s and served 3,785 messages and 962 commits a second, with no failed call, and on node 1 no failed lease renewal.
 
-## Known cost
+## Shedding below capacity
 
-A cluster whose unloaded latency exceeds a target, such as one with 150 ms between replicas, stays at the
-minimum window of 16 requests for each gateway, shard and class.
+At peak traffic the gateways shed millions of requests on half-idle nodes. A full window refused at once, so any
+latency spike sent clients away for seconds, and 150 ms between replicas held a window at its minimum.
+
+- A request now waits in its window for up to 3 s, and the target is added to twice the shard's lowest latency.
+  `TestNothingIsShedBelowCapacity` offers 3,000 requests a second through 2 s failovers, 300 ms spikes and a constant
+  400 ms, and none is refused.
+- Serving sessions above their fair share strictly last starved them during a burst. They now wait 0.5 s longer.
+  `TestFetchBurstIsNeitherShedNorQueuedAtShards` failed 10 of 40 runs before that, and 4 of 80 after. Additive window growth
+  made it worse (14 of 60). Holding reads in their connections from an eighth of the budget, not a quarter, made it rare.
+  The test was also wrong to forbid any timeout in a burst of 4 s, which outlasts the queue. It now forbids one in a burst
+  of 2.8 s, and requires the longer burst to finish in the same time with its retries.
+- Slow commits shrink a window only if they belong to three groups, because a commit also waits for its own group.
+- I kept windows starting at their maximum of 16,384. That was wrong: one halving takes a round trip, and 28,000 fetches
+  reached one leader first ([reconnects.md](reconnects.md)). A window is now at most twice what its shard completes in
+  the target time, or 64, and reads have their own.
+
+`overload.toml`, single runs on a busy host: the slowest revocation took 3.4 s with queues alone, and 2.5 and 2.1 s with
+the final windows. Calls that exceeded 60 s were 0, 26,310 and 0. The host was slower in the second run (set-up 32 s
+against 13 s in the third), and the previous design lost 2,624 calls under such conditions.
+
+A base latency that rises suddenly is learnt at only 2 ms a second, because it looks like a queue.
 
 ## Slow readers
 
 Refusing requests from a client that does not read was wrong too: a 2-byte request yields a 60-byte refusal,
 so each such connection could still queue 64 MiB. The gateway now stops reading instead, and the frame that it
 holds meanwhile stays charged to the input budget.
+
+## Slow connections with many sessions
+
+On machines that send 140 MB/s, set-up stalled with idle processors. One gateway had deferred 1.1 million pushes, served
+2.2 million fetches, and dropped 654,000 responses that it had computed. A deferred push became one fetch for each
+session, which kept the connection slow.
+
+- The gateway now fetches a deferred range once for the connection. In `TestSlowSharedConnectionReceivesEachRecordOnce`,
+  at eight times the link's speed, 20 sessions receive every record in under 1.02 times the records' bytes.
+- Reads wait in their connection while its output and their expected responses exceed 2 MiB. Messages pass them.
+
+The next set-up on those machines finished in 250 s, but the simulator and the group service had changed too, so this
+change's own gain there is unknown. A local comparison over 4 Mbit/s links showed no difference (522 against 530
+messages/s), probably because socket buffers absorbed the backlog before the gateway saw it.

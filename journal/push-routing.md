@@ -36,3 +36,18 @@ no heads, and every device would have to send all its cursors again.
 
 The leader's index began as a map from string to a slice of streams, 5.5 KB per device in the delivery benchmark.
 It is now a map of bit masks without pointers; see [push-transport.md](push-transport.md).
+
+## Subscriptions at peak size
+
+`go test ./internal/gateway -run '^$' -bench Subscriptions -benchtime 1x -devices 26700 -gateways 12` builds one of twelve
+gateways of `workloads/peak.toml`: 4.0 million subscriptions to 1.13 million groups. Three runs each on a shared host.
+The collection time is the difference of two measurements, so it is noisy.
+
+| Tables | Bytes per subscription | CPU per collection, ms | µs per group after a leader change |
+|---|---|---|---|
+| An object for each group, with pointers to sessions | 76 | 1,390, 1,800, 880 | 7.0, 8.5, 7.3 |
+| Values in the map, and session keys in an arena | 74 | 230, 670, 80 | 5.1, 7.5, 6.5 |
+
+For leader changes I also built a hash array of each group's latest log index, so that a new leader could answer
+"unchanged" without a read. The group service began to cache heads on every replica at the same time, so I dropped it
+unmeasured.

@@ -50,13 +50,43 @@ Only fewer writes could close the gap, and the traffic does not allow it:
 - Holding every push gives at most 1 + λT = 1.5 records per write. I expected a third less CPU and measured 11%: a
   timer for each connection wakes threads one at a time, where fan-out wakes them in bursts.
 
-Not tried: submitting the writes of many sockets in one io_uring call, and one sweep instead of timers.
+### The floor
+
+A program that only writes 460 B to random ones of 10,000 loopback sockets, 28,000 times a second, with no TLS. Sender
+and receiver have two cores each of a shared host. Microseconds per write, two runs:
+
+| Writer | 1 ms ticks | 10 ms ticks |
+|---|---|---|
+| A goroutine for each write | 16.8, 17.4 | 14.5, 16.9 |
+| One loop over `net.Conn` | 19.4, 19.5 | 17.3, 17.0 |
+| Raw `sendto`, bypassing the scheduler | 15.5, 15.9 | 14.5, 13.7 |
+| One io_uring call for each tick | 19.0, 20.4 | 12.6, 12.3 |
+
+Removing the system call entry leaves most of the cost. At 1.5 records a write the floor is 8 to 11 µs a delivery, before
+TLS, framing, fan-out and the publisher, which are the other half of the profile.
+
+### Redesigns
+
+WebSocket, 180 ms, three runs on the idle machine, alternating with the first row:
+
+| Design | µs per delivery | Kept |
+|---|---|---|
+| A timer for each connection | 22.1, 26.0, 24.1 | No |
+| One flusher in 10 ms ticks | 21.3, 25.2, 24.0 | Yes |
+| The flusher with raw `sendto` | 21.1, 23.6, 22.9 | No: 5% for `unsafe` code |
+| The flusher with io_uring | 19.4, 20.2, 17.9 | No: still above the goal, and the prototype ignored partial writes and errors |
+
+I had blamed the timers, but the flusher by itself gains at most 4%. A write that blocks delays the rest of its tick by
+10 ms; they then get goroutines of their own, so no transport needs non-blocking writes.
+
+Pooling the frame buffers mattered more. With 64 devices on each connection (`-devices 26700 -gateways 12
+-devices-per-connection 64`, shared host, alternating), a delivery went from 13.0, 11.8, 12.6 µs to 8.3, 7.5, 8.1 µs.
+With one device, on a heavily loaded host, timers took 33.9, 30.7, 35.2 µs, the flusher with pools 28.2, 30.9, 32.9 µs,
+and the same with no delay 39.4, 38.3, 38.7 µs.
 
 ## Decision
 
-Both transports stay, on one port, selected by ALPN. WebSocket takes half the memory and about 20% less CPU, so a
-large fleet should set `transport.Config.UseWebSocket`. gRPC is the SDK's default because it is the published API.
+Both transports stay, on one port, selected by ALPN. WebSocket is the SDK's default: it meets the memory goal, and
+takes 24 µs where gRPC takes 30. `transport.Config.UseGRPC` is for proxies that pass only gRPC.
 
-11% is not worth 180 ms on every message, so `service.max_push_delay` defaults to 20 ms, and the delay applies only
-as the node's write rate rises. That value is not measured here. It is meant for connections that carry many
-sessions or a hot group, where λT is large.
+`service.max_push_delay` defaults to 180 ms, and applies only as a node's push rate rises. Commits wait one tick at most.

@@ -103,7 +103,7 @@ func (c *Client) maintainConnection() {
 	var minUnavailableUptime time.Duration
 	for ; c.ctx.Err() == nil; c.waitForSession() {
 		conn := newConnection(c.ctx)
-		conn.minUptime = computeMinUptime(isolatedCount, len(nodes.addresses))
+		conn.minIsolatedUptime = computeMinIsolatedUptime(isolatedCount, len(nodes.addresses))
 		conn.minUnavailableUptime = minUnavailableUptime
 		conn.notificationsOnly = time.Now().Before(congestionEnd)
 		err := conn.open(c.config, nodes, readTimeout)

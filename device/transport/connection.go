@@ -27,8 +27,8 @@ type connection struct {
 
 	// minUnavailableUptime is the uptime before which refusals do not end the connection.
 	minUnavailableUptime time.Duration
-	// minUptime is the same for an Isolation.
-	minUptime         time.Duration
+	// minIsolatedUptime is the same for an Isolation.
+	minIsolatedUptime time.Duration
 	notificationsOnly bool
 
 	mutex         sync.Mutex
@@ -86,7 +86,7 @@ func (c *connection) openStream(config Config, socket net.Conn) (err error) {
 
 func (c *connection) receiveFrame() (*korvelv1.ServerFrame, error) {
 	frame, err := c.stream.Recv()
-	if err == nil && frame.Isolation != nil && time.Duration(c.health.uptime.Load()) >= c.minUptime {
+	if err == nil && frame.Isolation != nil && time.Duration(c.health.uptime.Load()) >= c.minIsolatedUptime {
 		return nil, errNodeIsolated
 	}
 	return frame, err

@@ -31,9 +31,9 @@ var (
 	errNodeUnavailable = errors.New("the node answers every request as unavailable")
 )
 
-// computeMinUptime returns connection.minUptime after isolatedCount isolated nodes in a row. Several
+// computeMinIsolatedUptime returns that field after isolatedCount isolated nodes in a row. Several
 // mean that the whole cluster is unavailable, so the client stays on the next node until a later outage.
-func computeMinUptime(isolatedCount, nodeCount int) time.Duration {
+func computeMinIsolatedUptime(isolatedCount, nodeCount int) time.Duration {
 	switch {
 	case nodeCount == 1:
 		return math.MaxInt64

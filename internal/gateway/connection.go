@@ -14,8 +14,8 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// authenticationBytes is the cost of an authentication. It exceeds the size of the request, so that
-// a reconnect storm is shed before it causes subscriptions and synchronisation.
+// authenticationBytes is the cost of an authentication. It exceeds the size of the request, because
+// it includes the session.
 const authenticationBytes = 8 << 10
 
 const authenticationTimeout = 30 * time.Second

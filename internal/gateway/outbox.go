@@ -15,7 +15,7 @@ import (
 const (
 	targetFrameBytes    = 64 << 10
 	maxFieldHeaderBytes = 6
-	// Above pushBacklogBytes of queued output, pushes are merged into one notification per topic.
+	// Above pushBacklogBytes of queued output, pushes are deferred.
 	pushBacklogBytes = 4 << 20
 	// Above responseBacklogBytes, no request is read. At maxBacklogBytes the connection is closed.
 	responseBacklogBytes = 16 << 20

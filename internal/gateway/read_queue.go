@@ -97,7 +97,7 @@ func (q *readQueue) reserveOutput() (finish func(responseBytes int)) {
 		limit /= backlogDivisor
 	}
 	// On a congested node, reads wait here, where they hold none of its budget and need no retry.
-	activeCount, isCongested := q.activeCounts[0]+q.activeCounts[1], g.admission.node.Load() >= g.admission.getMaxShardBytes()
+	activeCount, isCongested := q.activeCounts[0]+q.activeCounts[1], g.admission.node.Load() >= g.admission.getMaxShardBytes()/2
 	if isCongested && activeCount >= congestedReadCount || q.outbox.byteCount.Load()+int64(activeCount*q.responseBytes) > limit {
 		return nil
 	}

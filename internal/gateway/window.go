@@ -19,6 +19,8 @@ const (
 	minWindowSize     = 16
 	// A window exceeds initialWindowSize only as far as its completion rate shows a need.
 	initialWindowSize = 64
+	// fairSharePenalty is how much longer a request above its fair share waits than others.
+	fairSharePenalty = 500 * time.Millisecond
 	// queueTimeout is how long a request waits for a window before it is shed.
 	queueTimeout = 3 * time.Second
 )
@@ -35,7 +37,7 @@ type window struct {
 
 	mutex             sync.Mutex
 	size, activeCount int
-	// queues[1] holds the requests of sessions and groups above their fair share, and is served last.
+	// queues[1] holds the requests of sessions and groups above their fair share.
 	queues        [2][]*forwardedCall
 	isDispatching bool
 	baseLatency   time.Duration
@@ -125,15 +127,16 @@ func (w *window) startDispatcher() {
 func (w *window) takeCall() (call *forwardedCall) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for index, queue := range w.queues {
-		if len(queue) > 0 && w.activeCount < w.size {
-			call, queue[0], w.queues[index] = queue[0], nil, queue[1:]
-			w.activeCount++
-			return call
-		}
+	queue := &w.queues[0]
+	if heavy := &w.queues[1]; len(*queue) == 0 || len(*heavy) > 0 && (*heavy)[0].arrivalTime+fairSharePenalty < (*queue)[0].arrivalTime {
+		queue = heavy
 	}
-	w.isDispatching = false
-	return nil
+	if w.isDispatching = len(*queue) > 0 && w.activeCount < w.size; !w.isDispatching {
+		return nil
+	}
+	call, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]
+	w.activeCount++
+	return call
 }
 
 // takeExpiredCalls removes the calls that have waited for queueTimeout.
