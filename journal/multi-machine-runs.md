@@ -29,6 +29,11 @@ reopen, the same seed gave no failure, 78 ms and 25.5 s.
 At 0af144f, 4 of 50 seeds failed because a restarted node's port was in the host's ephemeral range.
 With lower ports, those 50 and 22 more passed at 2b17e57, and 48 fresh ones at e49aaf4.
 
+Another test used 5 nodes of 4 cores and `random.toml` extended to 80 s, 1,000 messages/s and 16
+revocations. A disk capped at 20 operations/s, a full disk, a drain and wall-clock jumps of 3 days in
+both directions caused no violation and no failed call. The slowest revocation took 2.9 s. The clock
+jumps came after the last report, because sign-in needs a correct clock.
+
 ## Against the baseline
 
 `headline.toml` on 3 nodes and 10 workers, single runs on different machines, so not alternating.
@@ -39,8 +44,12 @@ With lower ports, those 50 and 22 more passed at 2b17e57, and 48 fresh ones at e
 | e76a841, 2 | 1.71, 2.28 s | 655 ms |
 | e49aaf4, 202 | 1.51, 1.88 s | 950 ms |
 | e49aaf4, 302 | 1.58, 2.15 s | 852 ms |
+| 8cade0f, 502 | 1.04, 1.13 s | 100 ms |
 
-## Open: the tail at peak traffic
+The last run had 13 workers, 5 of them for siblings, and its load generator was not saturated. Part of its gain
+is therefore the simulator's.
+
+## The tail at peak traffic
 
 In the first run of `peak-traffic.toml`, the acknowledgement p99 was about 200 ms until the first
 revocation, then grew to 45 s, while the p50 stayed under 600 ms. Nodes used half their cores and
@@ -49,5 +58,29 @@ buffer and 11% in fetches.
 
 We guessed that the large-record fix above, pooled send buffers and a cached head would remove it.
 The second run, with those and on other machines, was worse: 32,179 against 36,879 messages/s, with
-workers 89% against 79% busy. Untested explanations are worker saturation, and windows that shed on
-latency which the shard's queue did not cause. The next run needs a probe on an idle machine.
+workers 89% against 79% busy. The acknowledgement p99 was 35.7 and 56.6 s, on 45 and 41 server cores.
+We then added a latency probe on its own machine, and rehearsed fractions of `peak.toml` on 3 nodes.
+
+| Commit, rehearsal | Result | Cause and response |
+|---|---|---|
+| a50b01f, a quarter of `peak-traffic.toml` | No collapse. p99 55-70 ms, but 2 s during a large revocation. 1,700 fetches/s beside 3,300 sends on a gateway | A subscription's head overtook pushes and made every subscriber fetch (`reconnects.md`). This probably caused the tail above |
+| d103b11, 25,000 users | Set-up collapsed: after 570 s three workers had 12-19% of their joins, with idle processors | The tunnels were full. One deferred push to a shared connection became a fetch for each session, which kept it slow. The gateway now sends each record once, and a worker downloads each commit and tree once (`population-setup.md`) |
+| 1bba097, the same | Set-up 250 s, probe p99 31 ms, 1.45 cores per node. 3,000 groups took 2.0-2.2 s | We suspected a regression, but one saturated machine ran all 42 siblings. Each large user now gets a sibling worker |
+| 47392c8, 48,000 online devices, a kill and a partition | Latency of 10-60 s from 9 s after the kill until the end. 1.4 million failed authentications. 12 P4 digest mismatches | We first blamed the thief's malformed commits, which had not begun. Inferred: 28,000 goroutines of fetches stalled a node in garbage collection, and gateways took that for a partition and sent all clients away (`group-state.md`, `reconnects.md`). The restarted node also needed snapshots (`large-state.md`) |
+| 7547201, the same test | Traffic kept up, with no authentication loop and no snapshot. A subscription backlog followed the partition | Verification timed out in resyncs and the machines were released, so this history was never checked. By reading, a resync slept through its reserved turn (fdcedf5) |
+
+We attribute the 12 mismatches to a race in verification: siblings recorded their digests one after another while other
+workers' devices were still resyncing. Every per-group check of those users passed. The histories were not kept, so that is not
+proved, and the rerun was not checked. Verification now has a barrier and compares siblings group by group (954b9f6); the peak run
+passed it for 331 users.
+
+## The peak run
+
+`docs/performance.md` has the figures of fdcedf5. With ten times the users, the workers' acknowledgement p99 was 5.6 s over the whole run
+and 193 ms outside faults. Three things that we expected did not hold:
+
+- Eight times the rehearsal's CPU is 35 cores, and its p99 was 31 ms. The run needed 44.7 cores and had 135 ms. Three nodes hide
+  the cost of forwarding and of small batches (`scale-out.md`). Fewer nodes should be cheaper, but 1.2-1.5 GB/s with bursts needs many tunnels.
+- Larger subscription batches (ddca6b1) were meant to remove the backlog after a partition. They were enough for one node of 19, but not for a zone.
+- Ordering the losers of an epoch gave a p99 under 55 ms at 20 commits/s on one machine (`reservations.md`). Here 2,464 Updates timed out, probably
+  because a turnaround exceeded 50 ms. The report does not name their groups.
