@@ -34,11 +34,6 @@ const (
 	maxAuthorizationCodes    = 1024
 )
 
-// NewDevelopmentConfig returns the Config that trusts the DevelopmentIssuer at issuerURL.
-func NewDevelopmentConfig(issuerURL string) Config {
-	return Config{IssuerURL: issuerURL, ClientID: DevelopmentClientID, AdministratorValue: DevelopmentAdministratorGroup, AllowDevelopmentIssuer: true}
-}
-
 // DevelopmentIssuer is an OIDC provider that issues a token for any user name without a password.
 type DevelopmentIssuer struct {
 	url     string

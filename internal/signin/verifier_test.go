@@ -69,7 +69,7 @@ func TestClaimsAreChecked(t *testing.T) {
 }
 
 func TestDevelopmentIssuerNeedsExplicitTrust(t *testing.T) {
-	config := NewDevelopmentConfig(startTestIssuer(t).URL())
+	config := Config{IssuerURL: startTestIssuer(t).URL(), ClientID: DevelopmentClientID, AdministratorValue: DevelopmentAdministratorGroup, AllowDevelopmentIssuer: true}
 	token, err := FetchDevelopmentToken(t.Context(), config.IssuerURL, DevelopmentAdministrator, "nonce")
 	requireError(t, err, nil)
 	_, err = newTestVerifier(t, config).VerifyAdministrator(t.Context(), token)

@@ -24,9 +24,6 @@ const (
 // Hash returns the digest of data.
 func (s *Suite) Hash(data []byte) []byte { return appendDigest(nil, s.hash, data) }
 
-// AppendHash appends the digest of data to dst.
-func (s *Suite) AppendHash(dst, data []byte) []byte { return appendDigest(dst, s.hash, data) }
-
 // appendDigest avoids the hash.Hash interface, which would move data to the heap.
 func appendDigest(dst []byte, hash crypto.Hash, data []byte) []byte {
 	switch hash {

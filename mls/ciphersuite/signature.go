@@ -49,12 +49,6 @@ func (s *Suite) DeriveSigningPublicKey(private []byte) ([]byte, error) {
 	return s.signature.derivePublicKey(private)
 }
 
-// ValidateSigningPublicKey checks the size of public and, for ECDSA, that it is
-// on the curve. An EdDSA key that is not on the curve fails every verification.
-func (s *Suite) ValidateSigningPublicKey(public []byte) error {
-	return s.signature.validatePublicKey(public)
-}
-
 // SignWithLabel is defined in RFC 9420 section 5.1.2. Signatures are
 // deterministic in every suite.
 func (s *Suite) SignWithLabel(key KeyPair, label string, content []byte) (signature []byte, err error) {

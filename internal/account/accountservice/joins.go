@@ -94,7 +94,7 @@ func (s *service) resolveAttempts(ctx context.Context, attempts []*servicepb.Joi
 // runSweeps resolves the intents that two consecutive sweeps find open, and deletes expired rows.
 func (s *service) runSweeps(ctx context.Context) {
 	var previous map[string]*servicepb.JoinAttempt
-	for sleepFor(ctx, sweepInterval) {
+	for shard.SleepContext(ctx, sweepInterval) {
 		current, err := readThrough(s.replica.ViewSnapshot, func(reader shard.Reader) (map[string]*servicepb.JoinAttempt, error) {
 			return account.ListShardIntents(reader, maxIntentsPerSweep), nil
 		})

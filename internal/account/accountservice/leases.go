@@ -187,7 +187,7 @@ func (l *leaseTable) computeEnforcedCursor(headCursor uint64, now time.Time) (en
 // confirmRevocations advances the shard's confirmed cursor until ctx ends.
 func (l *leaseTable) confirmRevocations(ctx context.Context) {
 	for l.replica.View(l.loadHolders) != nil {
-		if !sleepFor(ctx, retryInterval) {
+		if !shard.SleepContext(ctx, retryInterval) {
 			return
 		}
 	}

@@ -28,9 +28,3 @@ func (n notifier) waitWithTimeout(ctx context.Context, timeout time.Duration) {
 	case <-ctx.Done():
 	}
 }
-
-// sleepFor blocks for duration and reports whether ctx is still active.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	notifier(nil).waitWithTimeout(ctx, duration)
-	return ctx.Err() == nil
-}

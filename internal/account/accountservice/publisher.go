@@ -55,7 +55,7 @@ func (p *publisher) takeChanges() map[string]account.Change {
 }
 
 func (p *publisher) publishChanges(ctx context.Context) {
-	for sleepFor(ctx, publishInterval) {
+	for shard.SleepContext(ctx, publishInterval) {
 		p.changed.waitWithTimeout(ctx, time.Hour)
 		for _, change := range p.takeChanges() {
 			if p.config.IsOnline(p.replica.ShardID(), change.User) {

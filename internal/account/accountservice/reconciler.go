@@ -38,7 +38,7 @@ func (r *reconciler) runWorkers(ctx context.Context) {
 		for _, user := range users {
 			r.observeAccount(ctx, user, true)
 		}
-		if r.logFailure(ctx, "list pending revocations", err); err == nil || !sleepFor(ctx, time.Second) {
+		if r.logFailure(ctx, "list pending revocations", err); err == nil || !shard.SleepContext(ctx, time.Second) {
 			break
 		}
 	}

@@ -121,7 +121,7 @@ func (c deviceCall) getLink() (*korvelv1.Response, error) {
 		return nil, err
 	}
 	link, err := readThrough(c.viewLargeRows, read)
-	for korvelv1.GetErrorCode(err) == korvelv1.Error_NOT_FOUND && sleepFor(ctx, linkPollInterval) {
+	for korvelv1.GetErrorCode(err) == korvelv1.Error_NOT_FOUND && shard.SleepContext(ctx, linkPollInterval) {
 		link, err = readThrough(c.viewLargeRows, read)
 	}
 	return &korvelv1.Response{Body: &korvelv1.Response_Link{Link: link}}, err
