@@ -61,3 +61,11 @@ heartbeat also probes the leader's node, and campaigns if the connection fails.
 The slowest write at 3,000 writes/s, in three runs on a loaded machine, took 173, 129 and 233 ms after
 SIGKILL, and 851, 1,024 and 1,036 ms after SIGSTOP, where only the timeout applies. No saturated run had
 an election, at load averages up to 90.
+
+## A restored directory was not durable
+
+On separate machines, a node started on a directory restored with `cp -a`, caught up and acknowledged
+writes. A power loss of all nodes a minute later left its `format.json`, two log segments and several
+tables empty: it had synced only the files that it wrote itself. It could not start, and 8 shards waited
+for it (I8). Every earlier test had restored a disk that was already durable. A node now syncs the log,
+the state and their directories when it starts (`TestRestoredDirectoriesSurvivePowerLoss`).

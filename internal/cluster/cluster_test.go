@@ -61,6 +61,11 @@ func TestStartRejectsInvalidConfig(t *testing.T) {
 		"shard counts":            func(c *Config) { c.Layout.GroupShardCount = -1 },
 		"of node 1, expected":     func(c *Config) { c.NodeID = 2 },
 		"the cluster has layout":  func(c *Config) { c.Layout.GroupShardCount = 5 },
+		"format version and node ID are unknown": func(c *Config) {
+			truncated, err := c.DataFS.Create(c.DataDirectory+"/format.json", vfs.WriteCategoryUnspecified)
+			requireNoError(t, err)
+			requireNoError(t, truncated.Close())
+		},
 	} {
 		config := Config{
 			NodeID: 1, ListenAddress: "127.0.0.1:0", TLS: peertest.NewTLSConfig(t.Name()), InitialMembers: []Member{{ID: 1}}, Logger: slog.New(slog.DiscardHandler),

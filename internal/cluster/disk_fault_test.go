@@ -106,6 +106,28 @@ func TestPowerLossOfAllNodes(t *testing.T) {
 	w.stopAndVerify()
 }
 
+// A tool such as cp does not sync the files that it restores.
+func TestRestoredDirectoriesSurvivePowerLoss(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	w := c.startWorkload()
+	w.waitForTruncation()
+	c.cutPower(firstNodes...)
+	for _, id := range firstNodes {
+		restored := vfs.NewCrashableMem()
+		_, err := vfs.Clone(c.machines[id].disk, restored, "/data", "/data")
+		requireNoError(t, err)
+		c.machines[id].disk = restored
+		c.startNode(id)
+	}
+	w.waitForProgress()
+	c.cutPower(firstNodes...)
+	for _, id := range firstNodes {
+		c.startNode(id)
+	}
+	w.stopAndVerify()
+}
+
 func TestEmptyDiskRejoinsUnderANewID(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)

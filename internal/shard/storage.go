@@ -68,6 +68,9 @@ func (s *storage) open(fail func(error)) (map[ID]recoveredReplica, error) {
 	if err := s.claimDirectory(); err != nil {
 		return nil, err
 	}
+	if err := s.syncExistingEntries(); err != nil {
+		return nil, fmt.Errorf("sync the existing files: %w", err)
+	}
 	if err := s.openState(fail); err != nil {
 		return nil, err
 	}
@@ -94,7 +97,10 @@ func (s *storage) claimDirectory() error {
 	s.closers = append(s.closers, lock)
 	actual, expected := diskFormat{}, diskFormat{diskFormatVersion, s.config.Transport.NodeID()}
 	found, err := durable.ReadJSON(fileSystem, s.config.getPath(formatFileName), &actual)
-	if err == nil && !found {
+	if err != nil {
+		return fmt.Errorf("its format version and node ID are unknown; restore the file, or empty the directory to have the other nodes rebuild it: %w", err)
+	}
+	if !found {
 		actual, err = expected, durable.WriteJSON(fileSystem, s.config.getPath(formatFileName), expected)
 	}
 	if err != nil {
@@ -105,6 +111,23 @@ func (s *storage) claimDirectory() error {
 	}
 	staging := s.config.getPath(stagingDirectoryName)
 	return errors.Join(fileSystem.RemoveAll(staging), durable.CreateDirectory(fileSystem, staging))
+}
+
+// syncExistingEntries precedes every acknowledgement that depends on them (P1), because a
+// restored directory may exist only in the page cache. It skips the lock file: closing any
+// descriptor of that would release the lock.
+func (s *storage) syncExistingEntries() error {
+	fileSystem, directory := s.config.DataFS, s.config.DataDirectory
+	for _, name := range []string{formatFileName, corruptionFileName, logDirectoryName, stateDirectoryName} {
+		if err := durable.SyncRecursively(fileSystem, s.config.getPath(name)); err != nil {
+			return err
+		}
+	}
+	// The parent of a mount point may be unreadable, or on a file system without fsync.
+	if err := durable.SyncDirectory(fileSystem, s.config.getPath("..")); err != nil {
+		s.config.Logger.Warn("the parent of the data directory cannot be synced", "error", err)
+	}
+	return durable.SyncDirectory(fileSystem, directory)
 }
 
 // recordCorruption remembers across a restart that err reports corrupt state.

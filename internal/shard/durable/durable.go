@@ -12,11 +12,33 @@ import (
 
 // SyncDirectory makes the entries of directory durable.
 func SyncDirectory(fileSystem vfs.FS, directory string) error {
-	file, err := fileSystem.OpenDir(directory)
+	return syncAndClose(fileSystem.OpenDir(directory))
+}
+
+func syncAndClose(file vfs.File, err error) error {
 	if err != nil {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+// SyncRecursively makes the file at path durable, or the directory and everything in it.
+// A missing path is not an error.
+func SyncRecursively(fileSystem vfs.FS, path string) error {
+	info, err := fileSystem.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if !info.IsDir() {
+		return syncAndClose(fileSystem.Open(path))
+	}
+	names, err := fileSystem.List(path)
+	for _, name := range names {
+		err = errors.Join(err, SyncRecursively(fileSystem, fileSystem.PathJoin(path, name)))
+	}
+	return errors.Join(err, SyncDirectory(fileSystem, path))
 }
 
 // CreateDirectory creates directory and its missing ancestors.
