@@ -84,3 +84,12 @@ and 193 ms outside faults. Three things that we expected did not hold:
 - Larger subscription batches (ddca6b1) were meant to remove the backlog after a partition. They were enough for one node of 19, but not for a zone.
 - Ordering the losers of an epoch gave a p99 under 55 ms at 20 commits/s on one machine (`reservations.md`). Here 2,464 Updates timed out, probably
   because a turnaround exceeded 50 ms. The report does not name their groups.
+
+## 700 machines
+
+The goal was 1,000. Starting 700 took almost 8 minutes and set-up another 10, and we estimated that 1,000 would need more machine time than
+we had. We expected memory to limit a worker of 4 GB, because it holds the trees of most large groups of its organization. The one that we sampled had
+1.0 GB of heap halfway through set-up and used about half of its core, while most gateways sent 100-190 MB/s, which is near the tunnels' limit.
+
+The acknowledgement p50 was 27 ms against 41 in the peak run, with the connections spread over 30 nodes instead of 19. No Update timed
+out, but the run lasted only 60 s and the slowest call took 9.6 s, so it does not show that the hot groups keep up.
