@@ -93,3 +93,22 @@ we had. We expected memory to limit a worker of 4 GB, because it holds the trees
 
 The acknowledgement p50 was 27 ms against 41 in the peak run, with the connections spread over 30 nodes instead of 19. No Update timed
 out, but the run lasted only 60 s and the slowest call took 9.6 s, so it does not show that the hot groups keep up.
+
+## A restored directory
+
+`audit.toml` ran on six data nodes (1-6), a gateway-only node (7) and a node that joins later (8), with these faults:
+
+| Seconds | Fault |
+|---|---|
+| 10-15 | 7 is cut off from 1-4; 1 is stopped |
+| 22-27 | What 3-6 send to 7 is lost; 4 is killed |
+| 33-39 | 7 is paused; 5 loses power |
+| 45-62 | The disk of 3 is limited to 50 operations/s |
+| 66-68 | 2 loses power and returns with a copy of its data directory from second 5 |
+| 70-77 | 8 joins, and loses power 4 s later |
+| 88-94 | 1, 4 and 7 are cut off from the other nodes |
+| 102-105 | 6 loses power and returns with an empty disk |
+| 128-137 | All nodes lose power |
+
+At 8cade0f, 8 of 25 shards stayed unavailable after the last fault. Node 2 had never synced the restored files, the power loss emptied them,
+and it could not start (`old-disks.md`). With 89a5eec the same workload, seed and schedule passed, with no failed call.
