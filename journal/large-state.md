@@ -36,3 +36,19 @@ was not established. State far beyond memory has not been measured.
   contact; the node that led by then had truncated as a follower. A fixed retention of several GiB would
   lengthen every restart, which reads the whole log. Heartbeats now carry the index that all voters have,
   and every replica keeps up to eight times the retention after it.
+
+## A snapshot despite a complete log
+
+`TestFollowerRetainsTheLogForAnAbsentVoter` failed once under the race detector. We guessed that the workload had written past the
+retention. It had not: the leader still had the whole log, and sent a snapshot shortly after it was elected again.
+
+Raft answers a message of an earlier term with a `MsgAppResp` of index 0. A leader that already has the new term takes that for the
+follower's last index, which precedes its log. We read this in the library and did not trace the message. The replica now drops such a
+response unless its term is higher.
+
+| Concurrent runs of the unchanged test, race detector, 32 cores | Failures before (with diagnostic logging) | After |
+|---|---|---|
+| 16 | 7 | 0 |
+| 40 | 40 | 0 |
+
+Still open: a restarted replica does not know what the other voters have stored, so it does not extend its retention until a leader tells it.

@@ -204,7 +204,10 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 			f := leadership.getFollower(ReplicaID(message.GetFrom()))
 			f.silentTickCount, f.isMissing = 0, false
 		}
-		isAccepted = true
+		// Raft answers a message of an earlier term with a MsgAppResp of index 0. A leader that already
+		// has the new term would take it for the follower's last index and send a snapshot.
+		reportsOnlyTerm := message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetIndex() == 0
+		isAccepted = !reportsOnlyTerm || message.GetTerm() > r.raft.BasicStatus().GetTerm()
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		isAccepted = true
 	}
