@@ -112,3 +112,7 @@ out, but the run lasted only 60 s and the slowest call took 9.6 s, so it does no
 
 At 8cade0f, 8 of 25 shards stayed unavailable after the last fault. Node 2 had never synced the restored files, the power loss emptied them,
 and it could not start (`old-disks.md`). With 89a5eec the same workload, seed and schedule passed, with no failed call.
+
+The checker accepts any gap, so we counted them in that history. Devices of users who were not revoked reported 9,913, and we suspected lost
+messages. Each was a message logged after the reader's join but encrypted 1 to 3 epochs earlier, for which the reader never had a key.
+The other 129 were on revoked users' devices, in groups where the stolen device had tried to commit; we did not trace them one by one.
