@@ -103,8 +103,7 @@ func (c *Connection) receiveResponses(handleResponse func(*korvelv1.Response)) e
 
 // GetRetryDelay returns the time after which the same request may be sent again, or 0 if refusal is final.
 func GetRetryDelay(refusal *korvelv1.Error) time.Duration {
-	switch refusal.GetCode() {
-	case korvelv1.Error_OVERLOADED, korvelv1.Error_UNAVAILABLE, korvelv1.Error_OUTCOME_UNKNOWN:
+	if refusal.GetCode().IsRetryable() {
 		return max(time.Duration(refusal.RetryAfterMs)*time.Millisecond, minRetryDelay)
 	}
 	return 0
