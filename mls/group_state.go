@@ -16,7 +16,7 @@ const groupStateFormatVersion = 0x52
 func (g *Group) MarshalState() []byte {
 	dst := g.public.appendState(append(make([]byte, 0, 1024+384*len(g.pastEpochs)), groupStateFormatVersion))
 	dst = wire.AppendVector(wire.AppendVector(wire.AppendUint32(dst, g.ownIndex), g.signatureKey.Private), g.signatureKey.Public)
-	dst = g.schedule.appendTo(appendNodeSecrets(dst, g.privateKeys))
+	dst = g.schedule.appendTo(AppendNodeSecrets(dst, g.privateKeys))
 	return wire.AppendList(dst, g.pastEpochs, pastEpoch.appendTo)
 }
 
@@ -31,7 +31,7 @@ func LoadGroup(config *Config, state []byte, tree *Tree) (*Group, error) {
 		}
 		g.ownIndex = LeafIndex(d.ReadUint32())
 		g.signatureKey = KeyPair{Private: d.CopyVector(), Public: d.CopyVector()}
-		g.privateKeys = readNodeSecrets(d)
+		g.privateKeys = ReadNodeSecrets(d)
 		g.schedule = readKeySchedule(d, g.suite(), tree.depth)
 		d.ReadList(func() { g.pastEpochs = append(g.pastEpochs, readPastEpoch(d)) })
 		if err := g.checkPrivateKeyNodes(); err != nil {

@@ -113,13 +113,15 @@ func (s SecretTreeState) encodeRatchets(suite *ciphersuite.Suite) (map[NodeIndex
 	return nodes, nil
 }
 
-func appendNodeSecrets(dst []byte, entries []NodeSecret) []byte {
+// AppendNodeSecrets appends entries to dst as a list of (uint32 node index, opaque secret).
+func AppendNodeSecrets(dst []byte, entries []NodeSecret) []byte {
 	return wire.AppendList(dst, entries, func(entry NodeSecret, dst []byte) []byte {
 		return wire.AppendVector(wire.AppendUint32(dst, entry.Node), entry.Secret)
 	})
 }
 
-func readNodeSecrets(d *wire.Decoder) (entries []NodeSecret) {
+// ReadNodeSecrets decodes the list that AppendNodeSecrets writes. It copies the secrets.
+func ReadNodeSecrets(d *wire.Decoder) (entries []NodeSecret) {
 	d.ReadList(func() { entries = append(entries, NodeSecret{NodeIndex(d.ReadUint32()), d.CopyVector()}) })
 	return entries
 }

@@ -144,7 +144,7 @@ func (t *operationTree) appendTo(dst []byte) []byte {
 func readOperationTree(d *wire.Decoder) operationTree {
 	t := operationTree{nodes: map[mls.NodeIndex][]byte{}, ratchets: map[ratchetID]*operationRatchet{}}
 	size := innerSuite.HashSize()
-	for _, node := range readNodeSecrets(d) {
+	for _, node := range mls.ReadNodeSecrets(d) {
 		t.nodes[node.Node] = node.Secret
 	}
 	d.ReadList(func() {

@@ -37,10 +37,10 @@ func appendGroupState(group *TransferredGroup, dst []byte) []byte {
 	for _, field := range listScheduleFields(secrets) {
 		dst = wire.AppendVector(dst, *field)
 	}
-	dst = wire.AppendList(dst, secrets.SecretTree.Nodes, appendNodeSecret)
+	dst = mls.AppendNodeSecrets(dst, secrets.SecretTree.Nodes)
 	dst = wire.AppendList(dst, secrets.SecretTree.Ratchets, appendSenderRatchet)
 	dst = wire.AppendList(dst, secrets.ExporterTree, appendExporterNode)
-	return wire.AppendList(dst, secrets.PathKeys, appendNodeSecret)
+	return mls.AppendNodeSecrets(dst, secrets.PathKeys)
 }
 
 func readGroupState(d *wire.Decoder) *TransferredGroup {
@@ -53,24 +53,12 @@ func readGroupState(d *wire.Decoder) *TransferredGroup {
 	for _, field := range listScheduleFields(secrets) {
 		*field = d.CopyVector()
 	}
-	secrets.SecretTree.Nodes = readNodeSecrets(d)
+	secrets.SecretTree.Nodes = mls.ReadNodeSecrets(d)
 	d.ReadList(func() { secrets.SecretTree.Ratchets = append(secrets.SecretTree.Ratchets, readSenderRatchet(d)) })
 	d.ReadList(func() { secrets.ExporterTree = append(secrets.ExporterTree, readExporterNode(d)) })
-	secrets.PathKeys = readNodeSecrets(d)
+	secrets.PathKeys = mls.ReadNodeSecrets(d)
 	group.secrets = secrets
 	return group
-}
-
-// appendNodeSecret appends a SecretTreeNodeState or a DirectPathPrivateKey.
-func appendNodeSecret(node mls.NodeSecret, dst []byte) []byte {
-	return wire.AppendVector(wire.AppendUint32(dst, node.Node), node.Secret)
-}
-
-func readNodeSecrets(d *wire.Decoder) (nodes []mls.NodeSecret) {
-	d.ReadList(func() {
-		nodes = append(nodes, mls.NodeSecret{Node: mls.NodeIndex(d.ReadUint32()), Secret: d.CopyVector()})
-	})
-	return nodes
 }
 
 func appendSenderRatchet(ratchet mls.RatchetState, dst []byte) []byte {
