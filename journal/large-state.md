@@ -51,4 +51,6 @@ response unless its term is higher.
 | 16 | 7 | 0 |
 | 40 | 40 | 0 |
 
-Still open: a restarted replica does not know what the other voters have stored, so it does not extend its retention until a leader tells it.
+A restarted replica did not know what the other voters had stored, so it truncated as if all were current. It now assumes that
+they need its whole log, until a leader reports more. Recovery also dropped the log's first entry, to learn the term of the base. That is
+the entry which an absent voter of a quiet shard needs next, so the term is now stored.

@@ -34,9 +34,9 @@ type replicaRecord struct {
 	Trust Trust     `json:"trust"`
 	// VoteFloor is the least log tail that this replica may vote for (I8).
 	VoteFloor EntryID `json:"vote_floor"`
-	// CompactedIndex is durable in Pebble. It exposes a state that is older than
-	// the log even if truncation has left the shard no entry.
-	CompactedIndex uint64 `json:"compacted_index"`
+	// Compacted is the base of the log, and is durable in Pebble. It exposes a state
+	// that is older than the log even if truncation has left the shard no entry.
+	Compacted EntryID `json:"compacted"`
 	// AppliedIndex keeps an applied membership change committed across a restart.
 	AppliedIndex uint64 `json:"applied_index"`
 }

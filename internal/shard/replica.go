@@ -47,6 +47,7 @@ type replica struct {
 	deferredAppendCounts    map[ReplicaID]int
 	// replicatedIndex is an index that every voter has stored. Followers retain the later
 	// entries too, because any of them may be the leader when an absent voter returns.
+	// After a restart it is the base of the log, until a leader reports a higher index.
 	replicatedIndex uint64
 	// transferContext covers a leader's outgoing snapshots. It is separate from
 	// leadership, whose first entry may need a snapshot to reach a quorum.
@@ -77,7 +78,7 @@ func (h *Host) addReplica(id ID, state recoveredReplica) (*replica, error) {
 	r := &replica{
 		host: h, id: id, logger: h.config.Logger.With("shard", id.String()), loggedState: state.loggedState,
 		applied: state.Applied, membership: state.Membership, deferredAppendCounts: map[ReplicaID]int{},
-		createdTick: h.loop.tickCount, lastContactTick: h.loop.tickCount,
+		createdTick: h.loop.tickCount, lastContactTick: h.loop.tickCount, replicatedIndex: state.log.base.Index,
 	}
 	r.service = factory(r, h.config.Router)
 	r.startApplier(state.appliedState)
@@ -136,7 +137,7 @@ func (r *replica) destroy() {
 }
 
 func (r *replica) saveRecord() {
-	r.record.CompactedIndex, r.record.AppliedIndex = r.log.base.Index, max(r.record.AppliedIndex, r.applied.Index)
+	r.record.Compacted, r.record.AppliedIndex = r.log.base, max(r.record.AppliedIndex, r.applied.Index)
 	appendJSONRecord(&r.host.loop.nextWrite.batch, recordReplica, r.id, r.record)
 }
 

@@ -226,13 +226,17 @@ func (s *storage) recoverReplicas(replay logReplay, diskTrust Trust) (map[ID]rec
 // alignWith makes the log continue from state, and reports whether that emptied it.
 func (s *loggedState) alignWith(state appliedState) (wasReset bool) {
 	applied := state.Applied
-	if s.record.ID != state.ReplicaID || max(s.log.base.Index, s.record.CompactedIndex) > applied.Index {
+	if s.record.ID != state.ReplicaID || max(s.log.base.Index, s.record.Compacted.Index) > applied.Index {
 		// The log was lost, belongs to another replica, or is newer than the state.
 		*s = loggedState{record: replicaRecord{ID: state.ReplicaID, Trust: TrustStale}}
 	}
-	if s.log.base.Term == 0 && s.log.base.Index == applied.Index {
+	switch {
+	case s.log.base.Term != 0:
+	case s.log.base.Index == applied.Index:
 		s.log.base = applied
-	} else if s.log.base.Term == 0 && len(s.log.entries) > 0 {
+	case s.log.base.Index == s.record.Compacted.Index:
+		s.log.base = s.record.Compacted
+	case len(s.log.entries) > 0: // the first entry supplies the term
 		s.log.compactTo(s.log.base.Index + 1)
 	}
 	if wasReset = !s.log.hasEntry(applied); wasReset { // a crash followed the ingestion of a snapshot
