@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"korvel.example/korvel/internal/resourceusage"
 )
 
 const (
@@ -26,43 +26,21 @@ type utilizationMeter struct {
 	utilization, congestion float64
 }
 
-// usageSample holds cumulative seconds. Without /proc, only congested is measured.
+// usageSample holds cumulative times. Without /proc, only congested is measured.
 type usageSample struct {
-	time                                      time.Time
-	process, coresBusy, coresTotal, congested float64
-}
-
-func takeUsageSample(congested time.Duration) usageSample {
-	sample := usageSample{time: time.Now(), congested: congested.Seconds()}
-	process, processErr := procfs.Self()
-	system, systemErr := procfs.NewDefaultFS()
-	if processErr != nil || systemErr != nil {
-		return sample
-	}
-	// A file that cannot be read contributes zeros.
-	processTimes, _ := process.Stat()
-	status, _ := process.NewStatus()
-	systemTimes, _ := system.Stat()
-	sample.process = processTimes.CPUTime()
-	for _, core := range status.CpusAllowedList {
-		times := systemTimes.CPU[int64(core)]
-		busy := times.User + times.System + times.IRQ + times.SoftIRQ + times.Steal
-		sample.coresBusy += busy
-		sample.coresTotal += busy + times.Nice + times.Idle + times.Iowait
-	}
-	return sample
+	resourceusage.Sample
+	time      time.Time
+	congested time.Duration
 }
 
 // measureUtilization returns 0 until there are enough samples.
 func (m *utilizationMeter) measureUtilization(congested time.Duration) float64 {
-	current, previous := takeUsageSample(congested), m.previous
+	current, previous := usageSample{resourceusage.ReadSample(), time.Now(), congested}, m.previous
 	seconds := current.time.Sub(previous.time).Seconds()
-	latest := (current.process - previous.process) / seconds / float64(runtime.GOMAXPROCS(0))
-	if current.coresTotal > previous.coresTotal {
-		latest = max(latest, (current.coresBusy-previous.coresBusy)/(current.coresTotal-previous.coresTotal))
-	}
+	busyFraction, _ := current.ComputeCoreFractions(previous.Sample)
+	latest := max(busyFraction, (current.ProcessSeconds-previous.ProcessSeconds)/seconds/float64(runtime.GOMAXPROCS(0)))
 	m.previous, m.sampleCount = current, m.sampleCount+1
-	m.congestion += ((current.congested-previous.congested)/seconds - m.congestion) * utilizationSmoothing
+	m.congestion += ((current.congested-previous.congested).Seconds()/seconds - m.congestion) * utilizationSmoothing
 	if m.utilization += (latest - m.utilization) * utilizationSmoothing; m.sampleCount < loadRoundReports {
 		return 0
 	}

@@ -9,10 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/resourceusage"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/report"
@@ -153,32 +152,14 @@ func (m *metrics) buildSummary() *history.Summary {
 	return summary
 }
 
-// readProcessStat returns the zero value if the operating system has no /proc.
-func readProcessStat() (stat procfs.ProcStat) {
-	if process, err := procfs.Self(); err == nil {
-		stat, _ = process.Stat()
-	}
-	return stat
-}
-
 // usage holds cumulative resource use. Values that the operating system does not offer are zero.
 type usage struct {
-	server                                  localcluster.Usage
-	workerSeconds, busySeconds, idleSeconds float64
+	server localcluster.Usage
+	worker resourceusage.Sample
 }
 
 func (w *worker) readUsage() (u usage) {
-	if filesystem, err := procfs.NewDefaultFS(); err == nil {
-		machine, _ := filesystem.Stat()
-		process, _ := filesystem.Self()
-		processStatus, _ := process.NewStatus()
-		u.workerSeconds = readProcessStat().CPUTime()
-		for _, index := range processStatus.CpusAllowedList {
-			cpu := machine.CPU[int64(index)]
-			u.busySeconds += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-			u.idleSeconds += cpu.Idle + cpu.Iowait
-		}
-	}
+	u.worker = resourceusage.ReadSample()
 	if w.cluster != nil {
 		for _, node := range w.cluster.Nodes() {
 			nodeUsage, _ := node.GetUsage()
@@ -201,11 +182,10 @@ func (w *worker) measureUsage(ctx context.Context, start time.Time) {
 	after, seconds := w.readUsage(), time.Since(start).Seconds()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.summary.Counters[report.CounterWorkerCores] = (after.workerSeconds - before.workerSeconds) / seconds
+	m.summary.Counters[report.CounterWorkerCores] = (after.worker.ProcessSeconds - before.worker.ProcessSeconds) / seconds
 	m.summary.Counters[report.CounterServerCores] = (after.server.CPUTime - before.server.CPUTime).Seconds() / seconds
 	m.summary.Counters[report.CounterServerRSS] = float64(after.server.PeakRSSBytes)
 	m.summary.Counters[report.CounterServerDisk] = float64(after.server.DiskBytes)
-	if busy := after.busySeconds - before.busySeconds; busy > 0 {
-		m.summary.MachineCpuFraction = busy / (busy + after.idleSeconds - before.idleSeconds)
-	}
+	busyFraction, niceFraction := after.worker.ComputeCoreFractions(before.worker)
+	m.summary.MachineCpuFraction = busyFraction + niceFraction
 }

@@ -21,6 +21,7 @@ import (
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/profile"
+	"korvel.example/korvel/internal/resourceusage"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/probe"
@@ -240,9 +241,9 @@ func (w *worker) stopProcesses() {
 }
 
 func (w *worker) printProgress(format string, arguments ...any) {
-	process := readProcessStat()
+	process := resourceusage.ReadSample()
 	fmt.Fprintf(w.Progress, "%6.1fs %5.0f CPU-s %5d MB resident %5d MB received  %s\n",
-		time.Since(w.startedAt).Seconds(), process.CPUTime(), process.ResidentMemory()/1e6, w.receivedBytes.Load()/1e6, fmt.Sprintf(format, arguments...))
+		time.Since(w.startedAt).Seconds(), process.ProcessSeconds, process.ResidentBytes/1e6, w.receivedBytes.Load()/1e6, fmt.Sprintf(format, arguments...))
 }
 
 // reportError records that step could not be carried out, which fails the run. It returns err != nil.
