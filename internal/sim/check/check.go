@@ -33,6 +33,8 @@ type Result struct {
 	ViolationCounts map[string]uint64
 	CheckedCounts   map[string]uint64
 	Revocations     []RevocationResult
+	// GapCounts counts the messages inside gaps, once for each device.
+	GapCounts map[GapCause]uint64
 }
 
 type deviceGroup struct {
@@ -46,6 +48,7 @@ type run struct {
 	devices       map[uint32]*history.Device
 	devicesByUser map[uint32][]*history.Device
 	exposures     map[deviceGroup]*history.Exposure // by stolen device
+	lockouts      map[uint64]lockout                // by commit digest
 
 	leafKeyMutex     sync.Mutex
 	commitsByLeafKey map[uint64]uint64
@@ -54,7 +57,7 @@ type run struct {
 func newRun(common *history.History) *run {
 	r := &run{
 		common: common, devices: map[uint32]*history.Device{}, devicesByUser: map[uint32][]*history.Device{},
-		exposures: map[deviceGroup]*history.Exposure{}, commitsByLeafKey: map[uint64]uint64{},
+		exposures: map[deviceGroup]*history.Exposure{}, lockouts: map[uint64]lockout{}, commitsByLeafKey: map[uint64]uint64{},
 	}
 	for _, device := range common.Devices {
 		r.devices[device.Index] = device
@@ -63,6 +66,12 @@ func newRun(common *history.History) *run {
 	for _, revocation := range common.Revocations {
 		for _, exposure := range revocation.Exposures {
 			r.exposures[deviceGroup{revocation.StolenDevice, exposure.Group}] = exposure
+		}
+		for _, digest := range revocation.MalformedCommits {
+			r.lockouts[digest] = lockout{GapMalformedCommit, revocation.User}
+		}
+		for _, digest := range revocation.HijackingCommits {
+			r.lockouts[digest] = lockout{GapHijackedLeaf, revocation.User}
 		}
 	}
 	return r
@@ -107,7 +116,7 @@ func (r *run) checkPartition(h *history.History) *Result {
 
 func (r *run) newChecker(h *history.History) *checker {
 	result := &Result{
-		Violations: []Violation{}, ViolationCounts: map[string]uint64{},
+		Violations: []Violation{}, ViolationCounts: map[string]uint64{}, GapCounts: map[GapCause]uint64{},
 		CheckedCounts: map[string]uint64{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0, "P6": 0, "P7": 0},
 	}
 	c := &checker{

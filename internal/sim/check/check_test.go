@@ -143,6 +143,7 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"P7", "sequence 3 after 5", func(h *H) { h.Streams[1].AddDelivery(3, false) }},
 		{"P7", "1 of the 2", func(h *H) { h.Streams[1].Runs[0].Count = 1 }},
 		{"P7", "neither the message at sequence 3", func(h *H) { h.Streams = h.Streams[:1] }},
+		{"P7", "2 readable messages", func(h *H) { h.Streams[1].Runs, h.Streams[1].Gaps = nil, h.Streams[1].Runs }},
 	} {
 		h := buildValidHistory()
 		test.mutate(h)
@@ -155,9 +156,6 @@ func TestEachCheckCanFail(t *testing.T) {
 
 func TestPermittedOutcomesAreNoViolation(t *testing.T) {
 	for name, mutate := range map[string]func(*history.History, *history.Revocation){
-		"gap": func(h *history.History, _ *history.Revocation) {
-			h.Streams[1].Runs, h.Streams[1].Gaps = nil, h.Streams[1].Runs
-		},
 		"unknown outcome": func(h *history.History, _ *history.Revocation) {
 			h.Attempts[addAttempt].Code = korvelv1.Error_OUTCOME_UNKNOWN
 		},

@@ -62,6 +62,9 @@ func (r *Result) mergeResult(other *Result) {
 	for promise, count := range other.CheckedCounts {
 		r.CheckedCounts[promise] += count
 	}
+	for cause, count := range other.GapCounts {
+		r.GapCounts[cause] += count
+	}
 	for index, part := range other.Revocations {
 		total := &r.Revocations[index]
 		total.GroupCount += part.GroupCount

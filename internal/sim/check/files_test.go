@@ -31,7 +31,8 @@ func checkHistory(t *testing.T, h *history.History) *Result {
 	expected := newRun(h).checkPartition(h)
 	_, actual, err := CheckFiles(writeHistory(t, h, 1))
 	if err != nil || len(actual.Violations) != len(expected.Violations) || !maps.Equal(actual.ViolationCounts, expected.ViolationCounts) ||
-		!maps.Equal(actual.CheckedCounts, expected.CheckedCounts) || !slices.Equal(actual.Revocations, expected.Revocations) {
+		!maps.Equal(actual.CheckedCounts, expected.CheckedCounts) || !maps.Equal(actual.GapCounts, expected.GapCounts) ||
+		!slices.Equal(actual.Revocations, expected.Revocations) {
 		t.Fatalf("CheckFiles = %+v, %v; expected %+v", actual, err, expected)
 	}
 	return actual

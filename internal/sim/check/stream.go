@@ -10,6 +10,7 @@ import (
 func (c *checker) checkStreams() {
 	for _, stream := range c.history.Streams {
 		c.checkRuns(stream)
+		c.checkGaps(stream)
 	}
 	for _, device := range c.common.Devices {
 		if !device.Drained {

@@ -1108,8 +1108,12 @@ type Revocation struct {
 	ExposedRevocationCount uint64 `protobuf:"varint,12,opt,name=exposed_revocation_count,json=exposedRevocationCount,proto3" json:"exposed_revocation_count,omitempty"`
 	// Siblings that the service lists as revoked after the run.
 	RevokedSiblingCount uint32 `protobuf:"varint,13,opt,name=revoked_sibling_count,json=revokedSiblingCount,proto3" json:"revoked_sibling_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Digests of the commits that the stolen device built so that no member can process them.
+	MalformedCommits []uint64 `protobuf:"fixed64,14,rep,packed,name=malformed_commits,json=malformedCommits,proto3" json:"malformed_commits,omitempty"`
+	// Digests of its commits that only its siblings cannot process.
+	HijackingCommits []uint64 `protobuf:"fixed64,15,rep,packed,name=hijacking_commits,json=hijackingCommits,proto3" json:"hijacking_commits,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Revocation) Reset() {
@@ -1231,6 +1235,20 @@ func (x *Revocation) GetRevokedSiblingCount() uint32 {
 		return x.RevokedSiblingCount
 	}
 	return 0
+}
+
+func (x *Revocation) GetMalformedCommits() []uint64 {
+	if x != nil {
+		return x.MalformedCommits
+	}
+	return nil
+}
+
+func (x *Revocation) GetHijackingCommits() []uint64 {
+	if x != nil {
+		return x.HijackingCommits
+	}
+	return nil
 }
 
 type Progress struct {
@@ -1805,7 +1823,7 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x04Push\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\rR\x06device\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x8c\x04\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe6\x04\n" +
 	"\n" +
 	"Revocation\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\rR\x05block\x12\x12\n" +
@@ -1821,7 +1839,9 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	" \x03(\x04R\rpendingGroups\x122\n" +
 	"\texposures\x18\v \x03(\v2\x14.korvel.sim.ExposureR\texposures\x128\n" +
 	"\x18exposed_revocation_count\x18\f \x01(\x04R\x16exposedRevocationCount\x122\n" +
-	"\x15revoked_sibling_count\x18\r \x01(\rR\x13revokedSiblingCount\"j\n" +
+	"\x15revoked_sibling_count\x18\r \x01(\rR\x13revokedSiblingCount\x12+\n" +
+	"\x11malformed_commits\x18\x0e \x03(\x06R\x10malformedCommits\x12+\n" +
+	"\x11hijacking_commits\x18\x0f \x03(\x06R\x10hijackingCommits\"j\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0efinished_count\x18\x02 \x01(\rR\rfinishedCount\x12#\n" +

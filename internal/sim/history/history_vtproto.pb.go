@@ -407,6 +407,16 @@ func (m *Revocation) CloneVT() *Revocation {
 		}
 		r.Exposures = tmpContainer
 	}
+	if rhs := m.MalformedCommits; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MalformedCommits = tmpContainer
+	}
+	if rhs := m.HijackingCommits; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HijackingCommits = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1503,6 +1513,24 @@ func (m *Revocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HijackingCommits) > 0 {
+		for iNdEx := len(m.HijackingCommits) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HijackingCommits[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HijackingCommits)*8))
+		i--
+		dAtA[i] = 0x7a
+	}
+	if len(m.MalformedCommits) > 0 {
+		for iNdEx := len(m.MalformedCommits) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MalformedCommits[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MalformedCommits)*8))
+		i--
+		dAtA[i] = 0x72
+	}
 	if m.RevokedSiblingCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevokedSiblingCount))
 		i--
@@ -2541,6 +2569,12 @@ func (m *Revocation) SizeVT() (n int) {
 	}
 	if m.RevokedSiblingCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevokedSiblingCount))
+	}
+	if len(m.MalformedCommits) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.MalformedCommits)*8)) + len(m.MalformedCommits)*8
+	}
+	if len(m.HijackingCommits) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.HijackingCommits)*8)) + len(m.HijackingCommits)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5218,6 +5252,110 @@ func (m *Revocation) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 14:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MalformedCommits = append(m.MalformedCommits, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MalformedCommits) == 0 {
+					m.MalformedCommits = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MalformedCommits = append(m.MalformedCommits, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MalformedCommits", wireType)
+			}
+		case 15:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.HijackingCommits = append(m.HijackingCommits, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.HijackingCommits) == 0 {
+					m.HijackingCommits = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.HijackingCommits = append(m.HijackingCommits, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field HijackingCommits", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -22,7 +22,7 @@ func Build(h *history.History, result *check.Result) *Report {
 	r := &Report{
 		Workload: h.Summaries[0].Workload, Seed: h.Summaries[0].Seed, Errors: []string{},
 		Violations: result.Violations, ViolationCounts: result.ViolationCounts, Checked: result.CheckedCounts,
-		Revocations: []Revocation{}, Faults: []Fault{},
+		GapCounts: result.GapCounts, Revocations: []Revocation{}, Faults: []Fault{},
 	}
 	r.addTotals(h.Summaries)
 	r.addSaturation(h.Summaries)

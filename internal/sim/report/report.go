@@ -27,15 +27,16 @@ type Report struct {
 	Violations      []check.Violation `json:"violations"`
 	ViolationCounts map[string]uint64 `json:"violation_counts"`
 	// Errors lists steps of the workload that could not be carried out.
-	Errors        []string          `json:"errors"`
-	Checked       map[string]uint64 `json:"checked"`
-	Population    Population        `json:"population"`
-	Traffic       Traffic           `json:"traffic"`
-	Probe         Probe             `json:"probe"`
-	Server        Server            `json:"server"`
-	LoadGenerator LoadGenerator     `json:"load_generator"`
-	Revocations   []Revocation      `json:"revocations"`
-	Faults        []Fault           `json:"faults"`
+	Errors        []string                  `json:"errors"`
+	Checked       map[string]uint64         `json:"checked"`
+	GapCounts     map[check.GapCause]uint64 `json:"gaps"`
+	Population    Population                `json:"population"`
+	Traffic       Traffic                   `json:"traffic"`
+	Probe         Probe                     `json:"probe"`
+	Server        Server                    `json:"server"`
+	LoadGenerator LoadGenerator             `json:"load_generator"`
+	Revocations   []Revocation              `json:"revocations"`
+	Faults        []Fault                   `json:"faults"`
 	// Timeline has one entry for each second of the measured phase.
 	Timeline []Latencies `json:"timeline"`
 }

@@ -33,6 +33,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	for _, promise := range slices.Sorted(maps.Keys(r.Checked)) {
 		fmt.Fprintf(output, "%s: %d violations in %d observations\n", promise, r.ViolationCounts[promise], r.Checked[promise])
 	}
+	for _, cause := range slices.Sorted(maps.Keys(r.GapCounts)) {
+		fmt.Fprintf(output, "messages in gaps, %s: %d\n", cause, r.GapCounts[cause])
+	}
 	for _, violation := range r.Violations {
 		fmt.Fprintf(output, "violation of %s: %q\n", violation.Promise, violation.Detail)
 	}

@@ -92,7 +92,7 @@ func (s *stolenSessions) close() {
 
 // copyStolenState copies the device's secrets, then sends the control probes that the copy must decrypt.
 func (r *revocation) copyStolenState(ctx context.Context, sessions *stolenSessions) (err error) {
-	config := stolen.Config{Caller: sessions, Seed: r.worker.plan.NewRandom("stolen device", r.User).Uint64()}
+	config := stolen.Config{Caller: sessions, Seed: r.worker.plan.NewRandom("stolen device", r.User).Uint64(), ObserveCommit: r.recordStolenCommit}
 	for _, s := range r.siblings {
 		config.SiblingKeys = append(config.SiblingKeys, s.id[:])
 	}
@@ -113,6 +113,18 @@ func (r *revocation) copyStolenState(ctx context.Context, sessions *stolenSessio
 		probes.Go(func() error { return r.sendControlProbe(ctx, group) })
 	}
 	return errors.Join(err, probes.Wait())
+}
+
+// recordStolenCommit tells the checker which commits justify a gap (P7).
+func (r *revocation) recordStolenCommit(actionName string, commit []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch actionName {
+	case stolen.ActionMalformedCommit:
+		r.record.MalformedCommits = append(r.record.MalformedCommits, history.ComputeDigest(commit))
+	case stolen.ActionHijackLeaf:
+		r.record.HijackingCommits = append(r.record.HijackingCommits, history.ComputeDigest(commit))
+	}
 }
 
 func (r *revocation) sendControlProbe(ctx context.Context, group int) error {

@@ -25,12 +25,19 @@ const (
 	firstUnreservedGeneration = virtualclient.MaxGenerations / 2
 )
 
+// Names of the actions whose commits lock devices out of a group.
+const (
+	ActionHijackLeaf      = "hijack_leaf"
+	ActionMalformedCommit = "malformed_commit"
+)
+
 // Outcome counts the write requests of an action.
 type Outcome struct{ AttemptCount, AcceptedCount int }
 
 // actionRun is the state of one Perform call.
 type actionRun struct {
 	*Device
+	actionName                  string
 	attemptCount, acceptedCount atomic.Int64
 }
 
@@ -42,8 +49,8 @@ type (
 var actions = map[string]action{
 	"send":                applyToSampledGroups((*actionRun).sendMessage),
 	"commit":              applyToSampledGroups((*actionRun).commitDerivedLeaf),
-	"hijack_leaf":         applyToSampledGroups((*actionRun).commitRandomLeaf),
-	"malformed_commit":    applyToSampledGroups((*actionRun).commitWrongConfirmationTag),
+	ActionHijackLeaf:      applyToSampledGroups((*actionRun).commitRandomLeaf),
+	ActionMalformedCommit: applyToSampledGroups((*actionRun).commitWrongConfirmationTag),
 	"rejoin":              applyToSampledGroups((*actionRun).commitExternally),
 	"create_groups":       applyToSampledGroups((*actionRun).createGroup),
 	"upload_key_packages": (*actionRun).uploadKeyPackages,
@@ -60,7 +67,7 @@ func (d *Device) Perform(ctx context.Context, actionName string) (Outcome, error
 		return Outcome{}, fmt.Errorf("stolen: unknown action %q", actionName)
 	}
 	d.syncAccount(ctx)
-	run := &actionRun{Device: d}
+	run := &actionRun{Device: d, actionName: actionName}
 	err := perform(run, ctx)
 	if err != nil {
 		err = fmt.Errorf("stolen: action %s: %w", actionName, err)
@@ -80,6 +87,9 @@ func (d *Device) tryRequest(ctx context.Context, request *korvelv1.Request) *kor
 // submitWrite sends a request that counts in the Outcome and reports whether it was accepted.
 func (r *actionRun) submitWrite(ctx context.Context, request *korvelv1.Request) bool {
 	r.attemptCount.Add(1)
+	if commit := request.GetCommit(); commit != nil && r.config.ObserveCommit != nil {
+		r.config.ObserveCommit(r.actionName, commit.Commit)
+	}
 	if response := r.tryRequest(ctx, request); response == nil || response.GetCommit().GetConflict() != nil {
 		return false
 	}

@@ -35,6 +35,9 @@ type Config struct {
 	Seed uint64
 	// SiblingKeys lists the device keys that the revoke_owner action names.
 	SiblingKeys [][]byte
+	// ObserveCommit, if set, receives each outer commit before it is sent, with the
+	// name of its action. It is called concurrently.
+	ObserveCommit func(actionName string, commit []byte)
 }
 
 // Device holds every secret that the stolen device ever had. ReadGroupLog may

@@ -1,0 +1,108 @@
+package check
+
+import (
+	"slices"
+
+	"korvel.example/korvel/internal/sim/history"
+)
+
+// retainedJoinCount is the number of a user's latest joins of a group that a device can follow.
+const retainedJoinCount = 7
+
+// GapCause is the reason for which a device could not read a message.
+type GapCause string
+
+// The causes of a gap. docs/checking.md defines them.
+const (
+	GapNotMember       GapCause = "not_member"
+	GapBeforeJoin      GapCause = "encrypted_before_join"
+	GapMalformedCommit GapCause = "malformed_commit"
+	GapHijackedLeaf    GapCause = "hijacked_leaf"
+	GapExpiredJoin     GapCause = "expired_join"
+	// GapUnexplained violates P7.
+	GapUnexplained GapCause = "unexplained"
+)
+
+// lockout describes a commit that the stolen device of user built to be unprocessable.
+type lockout struct {
+	cause GapCause
+	user  uint32
+}
+
+// accessChange determines which messages after sequence a user can read. It is a join, from whose
+// firstEpoch on the user has keys, unless cause is set.
+type accessChange struct {
+	sequence, firstEpoch uint64
+	cause                GapCause
+}
+
+// listAccessChanges returns the joins, removals and lockouts of user in g, in log order.
+func (c *checker) listAccessChanges(g *group, user uint32) []accessChange {
+	changes, leaves := []accessChange{{cause: GapNotMember}}, g.leavesByUser[user]
+	if len(leaves) > 0 && leaves[0].Sequence == 1 {
+		changes, leaves = append(changes, accessChange{sequence: 1}), leaves[1:]
+	}
+	for _, sequence := range g.commitSequences {
+		record := g.getRecord(sequence)
+		for ; len(leaves) > 0 && leaves[0].Sequence == sequence; leaves = leaves[1:] {
+			change := accessChange{sequence: sequence, firstEpoch: record.Epoch + 1}
+			if previous := changes[len(changes)-1]; leaves[0].Removed {
+				change.cause = GapNotMember
+			} else if previous.cause == "" {
+				// A device that follows the log keeps its keys through a sibling's resync.
+				change.firstEpoch = previous.firstEpoch
+			}
+			changes = append(changes, change)
+		}
+		l, isLockout := c.lockouts[record.Digest]
+		if isLockout && changes[len(changes)-1].cause == "" && (l.cause == GapMalformedCommit || l.user == user) {
+			changes = append(changes, accessChange{sequence: sequence, cause: l.cause})
+		}
+	}
+	return changes
+}
+
+// findGapCause returns why a user with changes cannot read the message of epoch at sequence.
+func findGapCause(changes []accessChange, sequence, epoch uint64) GapCause {
+	laterJoinCount := 0
+	for _, change := range slices.Backward(changes) {
+		switch {
+		case change.sequence > sequence:
+			if change.cause == "" {
+				laterJoinCount++
+			}
+		case change.cause != "":
+			return change.cause
+		case epoch < change.firstEpoch:
+			return GapBeforeJoin
+		case laterJoinCount >= retainedJoinCount:
+			return GapExpiredJoin
+		default:
+			return GapUnexplained
+		}
+	}
+	return GapNotMember
+}
+
+// checkGaps checks that no gap of stream covers a message that the device could read (P7). The causes
+// come from the final log and from the stolen devices, never from the SDK under test.
+func (c *checker) checkGaps(stream *history.Stream) {
+	g := c.groups[stream.Group]
+	if g == nil || len(stream.Gaps) == 0 {
+		return
+	}
+	changes := c.listAccessChanges(g, c.devices[stream.Device].GetUser())
+	for _, gap := range stream.Gaps {
+		var readable []uint64
+		for _, sequence := range g.listMessages(gap.First, gap.Last) {
+			cause := findGapCause(changes, sequence, g.getRecord(sequence).Epoch)
+			if c.GapCounts[cause]++; c.isViolated("P7", cause != GapUnexplained) {
+				readable = append(readable, sequence)
+			}
+		}
+		if len(readable) > 0 {
+			c.addViolation("P7", "group %d: device %d reported a gap from sequence %d to %d over %d readable messages, the first at %d",
+				g.Group, stream.Device, gap.First, gap.Last, len(readable), readable[0])
+		}
+	}
+}

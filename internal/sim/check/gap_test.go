@@ -1,0 +1,71 @@
+package check
+
+import (
+	"maps"
+	"strings"
+	"testing"
+
+	"korvel.example/korvel/internal/sim/history"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// buildGapHistory returns a log with a creation and one record for each word of script, and a device
+// of user 0 that reports all of it as a gap.
+func buildGapHistory(script string) *history.History {
+	log := &history.GroupLog{Records: []*history.Record{{Kind: korvelv1.Record_CREATION}}}
+	own, other := &history.Revocation{StolenDevice: 1}, &history.Revocation{User: 1, StolenDevice: 2}
+	var epoch uint64
+	for word := range strings.FieldsSeq(script) {
+		sequence := uint64(len(log.Records) + 1)
+		record := &history.Record{Kind: commitKind, Epoch: epoch, Digest: sequence}
+		switch word {
+		case "create":
+			log.Leaves = append(log.Leaves, &history.LeafChange{Sequence: 1})
+			continue
+		case "message":
+			record.Kind = messageKind
+		case "late_message":
+			record.Kind, record.Epoch = messageKind, epoch-1
+		case "join", "remove":
+			log.Leaves = append(log.Leaves, &history.LeafChange{Sequence: sequence, Removed: word == "remove"})
+		case "other_join":
+			log.Leaves = append(log.Leaves, &history.LeafChange{Sequence: sequence, User: 1})
+		case "hijack":
+			own.HijackingCommits = append(own.HijackingCommits, record.Digest)
+		case "other_hijack":
+			other.HijackingCommits = append(other.HijackingCommits, record.Digest)
+		case "malformed":
+			other.MalformedCommits = append(other.MalformedCommits, record.Digest)
+		}
+		if log.Records = append(log.Records, record); record.Kind == commitKind {
+			epoch++
+		}
+	}
+	return &history.History{
+		Devices: []*history.Device{{}}, Logs: []*history.GroupLog{log}, Revocations: []*history.Revocation{own, other},
+		Streams: []*history.Stream{{Gaps: []*history.Span{{First: 1, Last: uint64(len(log.Records))}}}},
+	}
+}
+
+func TestGapNeedsACause(t *testing.T) {
+	for script, expected := range map[string]map[GapCause]uint64{
+		"create message":                                   {GapUnexplained: 1},
+		"join commit late_message":                         {GapUnexplained: 1},
+		"message join message remove message":              {GapNotMember: 2, GapUnexplained: 1},
+		"join late_message message":                        {GapBeforeJoin: 1, GapUnexplained: 1},
+		"join join late_message":                           {GapUnexplained: 1},
+		"join message malformed message":                   {GapMalformedCommit: 1, GapUnexplained: 1},
+		"join malformed other_join message":                {GapMalformedCommit: 1},
+		"join malformed join late_message message":         {GapBeforeJoin: 1, GapUnexplained: 1},
+		"malformed message join message":                   {GapNotMember: 1, GapUnexplained: 1},
+		"join hijack message join message":                 {GapHijackedLeaf: 1, GapUnexplained: 1},
+		"join other_hijack message":                        {GapUnexplained: 1},
+		"join message" + strings.Repeat(" remove join", 6): {GapUnexplained: 1},
+		"join message" + strings.Repeat(" remove join", 7): {GapExpiredJoin: 1},
+	} {
+		result := checkHistory(t, buildGapHistory(script))
+		if !maps.Equal(result.GapCounts, expected) || result.ViolationCounts["P7"] != expected[GapUnexplained] {
+			t.Errorf("%s: gaps = %v with %d violations of P7, expected %v", script, result.GapCounts, result.ViolationCounts["P7"], expected)
+		}
+	}
+}
