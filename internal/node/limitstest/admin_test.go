@@ -52,20 +52,24 @@ func TestLargeAdminRequestsWithoutToken(t *testing.T) {
 	})
 }
 
-func (l *limitTest) postToConsole(header, body string) int {
-	request := requireValue(http.NewRequestWithContext(l.ctx, http.MethodPost, "https://"+l.node.WebAddress+"/api/FindUsers", strings.NewReader(body)))
+func (l *limitTest) postToConsole(method, header, body string) (statusCode int, reply string) {
+	request := requireValue(http.NewRequestWithContext(l.ctx, http.MethodPost, "https://"+l.node.WebAddress+"/api/"+method, strings.NewReader(body)))
 	request.Header.Set("Authorization", header)
 	response := requireValue((&http.Transport{TLSClientConfig: l.Cluster.ClientTLSConfig(), DisableKeepAlives: true}).RoundTrip(request))
 	defer response.Body.Close()
-	return response.StatusCode
+	return response.StatusCode, string(requireValue(io.ReadAll(response.Body)))
 }
 
 func TestConsole(t *testing.T) {
 	t.Parallel()
 	l := startLimitTest(t)
+	findUsers := func(header, body string) int {
+		statusCode, _ := l.postToConsole("FindUsers", header, body)
+		return statusCode
+	}
 	for expected, actual := range map[int]int{
-		http.StatusBadRequest:                  l.postToConsole("", "{}"+strings.Repeat(" ", 16<<10)),
-		http.StatusRequestHeaderFieldsTooLarge: l.postToConsole(strings.Repeat("x", 40<<10), "{}"),
+		http.StatusBadRequest:                  findUsers("", "{}"+strings.Repeat(" ", 16<<10)),
+		http.StatusRequestHeaderFieldsTooLarge: findUsers(strings.Repeat("x", 40<<10), "{}"),
 	} {
 		if actual != expected {
 			t.Errorf("status is %d, expected %d", actual, expected)
@@ -87,7 +91,7 @@ func TestConsole(t *testing.T) {
 		_, _ = io.Copy(io.Discard, connection) // returns when the node closes the connection
 		_ = connection.Close()
 	}
-	if actual := l.postToConsole("", "{}"); actual != http.StatusUnauthorized {
+	if actual := findUsers("", "{}"); actual != http.StatusUnauthorized {
 		t.Errorf("status is %d, expected %d", actual, http.StatusUnauthorized)
 	}
 }

@@ -115,3 +115,34 @@ func TestAccountLogIsTrimmed(t *testing.T) {
 		t.Errorf("the log retains %d records of 7 MiB and returned %d, expected 9 and 1", retainedCount, len(update.Records))
 	}
 }
+
+func TestRecordsOfAccountLog(t *testing.T) {
+	const recordLimit = 4096
+	l := startLimitTest(t)
+	l.runConcurrently(2*recordLimit, func(index int) error {
+		return l.callService(wrapBody(&korvelv1.InnerMessageRequest{Message: fmt.Append(nil, index)}))
+	})
+	update := requireValue(l.session.Call(l.ctx, wrapBody(&korvelv1.SyncAccountRequest{}))).GetAccount()
+	if len(update.Records) != recordLimit || update.HasMore {
+		t.Errorf("the log returned %d records with has_more %t, expected all %d", len(update.Records), update.HasMore, recordLimit)
+	}
+}
+
+func TestRecordsOfRevokedDevice(t *testing.T) {
+	l := startLimitTest(t)
+	lost := requireValue(l.StartDevice(l.ctx, l.device.LinkSibling, l.BuildConfig(heavyUser, "lost")))
+	session := l.OpenSession(heavyUser, requireValue(lost.ExportSecrets()).DeviceKey)
+	for index := range 200 {
+		requireValue(session.Call(l.ctx, wrapBody(&korvelv1.InnerMessageRequest{Message: bytes.Repeat([]byte{byte(index)}, 256<<10)})))
+	}
+	requireValue(l.device.Revoke(l.ctx, lost.ID()))
+	byteCount := 0
+	for _, record := range requireValue(l.session.Call(l.ctx, wrapBody(&korvelv1.SyncAccountRequest{}))).GetAccount().Records {
+		if record.Kind == korvelv1.AccountRecord_INNER_MESSAGE {
+			byteCount += len(record.Body)
+		}
+	}
+	if byteCount != 1<<20 {
+		t.Errorf("the update has %d bytes of the revoked device's messages, expected 1 MiB", byteCount)
+	}
+}

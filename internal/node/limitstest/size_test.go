@@ -4,12 +4,14 @@ package limitstest
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/gorilla/websocket"
+	"github.com/klauspost/compress/snappy"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -35,6 +37,11 @@ func wrapBody(body proto.Message) *korvelv1.Request {
 	return request
 }
 
+// buildPadding returns an unknown field whose value has size bytes.
+func buildPadding(size int) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, size))
+}
+
 func TestRequestSizes(t *testing.T) {
 	l := startLimitTest(t)
 	limits := map[protoreflect.Name]int{
@@ -44,8 +51,7 @@ func TestRequestSizes(t *testing.T) {
 	for index := range bodyFields.Len() {
 		field, request := bodyFields.Get(index), &korvelv1.Request{}
 		limit := cmp.Or(limits[field.Name()], 64<<10)
-		padding := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, limit))
-		request.ProtoReflect().Mutable(field).Message().SetUnknown(padding)
+		request.ProtoReflect().Mutable(field).Message().SetUnknown(buildPadding(limit))
 		l.checkRefusal(l.callService(request), korvelv1.Error_TOO_LARGE, fmt.Sprint("the limit is ", limit))
 	}
 }
@@ -53,9 +59,21 @@ func TestRequestSizes(t *testing.T) {
 func TestFrameSize(t *testing.T) {
 	l := startLimitTest(t, func(limits *gateway.Limits) { limits.MaxInputBytes = 4 * korvelv1.MaxFrameBytes })
 	s := requireValue(l.dialSocket())
-	_ = s.WriteMessage(websocket.BinaryMessage, protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, korvelv1.MaxFrameBytes)))
+	_ = s.WriteMessage(websocket.BinaryMessage, buildPadding(korvelv1.MaxFrameBytes))
 	if err := s.callOnce(wrapBody(&korvelv1.PingRequest{})); err == nil {
 		t.Error("the connection is open after an oversized frame")
+	}
+}
+
+func TestCompressedRequestsSize(t *testing.T) {
+	l := startLimitTest(t)
+	for size, isAllowed := range map[int]bool{127 << 10: true, 128 << 10: false, 64 << 20: false} {
+		s := requireValue(l.dialSocket())
+		frame := &korvelv1.ClientFrame{CompressedRequests: snappy.Encode(nil, buildPadding(size))}
+		_ = s.WriteMessage(websocket.BinaryMessage, requireValue(frame.MarshalVT()))
+		if err := s.callOnce(wrapBody(&korvelv1.PingRequest{})); (err == nil) != isAllowed {
+			t.Errorf("a ping after a block with %d bytes of padding returned %v, expected success: %t", size, err, isAllowed)
+		}
 	}
 }
 
@@ -80,11 +98,26 @@ func TestFieldSizes(t *testing.T) {
 	} {
 		l.checkRefusal(l.callService(wrapBody(body)), korvelv1.Error_TOO_LARGE, field+" has ")
 	}
+	for _, body := range []proto.Message{
+		&korvelv1.ClaimKeyPackageRequest{User: heavyUser, ClaimId: make([]byte, 16)}, &korvelv1.ReserveGenerationsRequest{OperationType: 1, Count: 1},
+	} {
+		body.ProtoReflect().SetUnknown(buildPadding(1 << 10))
+		l.checkRefusal(l.callService(wrapBody(body)), korvelv1.Error_TOO_LARGE, "the limit is 1024")
+	}
 	_, err := device.Enrol(l.ctx, l.BuildConfig("named", strings.Repeat("x", 256)))
 	l.checkRefusal(err, korvelv1.Error_TOO_LARGE, "device_name")
 	l.checkRefusal(requireValue(l.dialSocket()).openSession(0, strings.Repeat("x", 256), l.key), korvelv1.Error_INVALID_ARGUMENT, "255")
 	signIn := &korvelv1.SignIn{IdToken: strings.Repeat("x", 16<<10+1), Salt: make([]byte, 16)}
 	l.checkRefusal(l.callService(wrapBody(&korvelv1.EnrolRequest{SignIn: signIn})), korvelv1.Error_PERMISSION_DENIED, "16384")
+}
+
+func TestEnrolmentSize(t *testing.T) {
+	l, key := startLimitTest(t), generateDeviceKey()
+	signIn := &korvelv1.SignIn{Salt: make([]byte, 16)}
+	nonce := korvelv1.ComputeSignInNonce(korvelv1.SignIn_ENROL, key[ed25519.SeedSize:], 0, signIn.Salt)
+	signIn.IdToken = requireValue(l.Cluster.SignIn("newcomer")(l.ctx, nonce))
+	_, err := l.OpenSession("newcomer", key).Call(l.ctx, wrapBody(&korvelv1.EnrolRequest{SignIn: signIn, Tree: make([]byte, 16<<10+1)}))
+	l.checkRefusal(err, korvelv1.Error_TOO_LARGE, "group_info and tree")
 }
 
 func TestCommitContents(t *testing.T) {
