@@ -35,6 +35,7 @@ type Position struct {
 type commitPlan struct {
 	add       []*mls.KeyPackage
 	remove    []string
+	replace   []replacement
 	needsPath bool
 	// isObsolete, if set, cancels the commit when another one has had its effect.
 	isObsolete func(groupView) bool
@@ -62,6 +63,11 @@ func (g *group) commit(ctx context.Context, plan commitPlan) (Position, error) {
 		return Position{}, err
 	}
 	defer g.commitMutex.unlock()
+	return g.submitUntilAccepted(ctx, plan, g.ensureCurrent)
+}
+
+// submitUntilAccepted is commit without commitMutex. prepareState precedes each attempt.
+func (g *group) submitUntilAccepted(ctx context.Context, plan commitPlan, prepareState func(context.Context) error) (Position, error) {
 	defer g.schedule()
 	var result attemptResult
 	for attemptCount := 1; ; attemptCount++ {
@@ -69,7 +75,7 @@ func (g *group) commit(ctx context.Context, plan commitPlan) (Position, error) {
 		if result.conflict.GetReservedMs() > 0 {
 			ctx = withRetryPriority(ctx)
 		}
-		err := g.ensureCurrent(ctx)
+		err := prepareState(ctx)
 		if err != nil || plan.isObsolete != nil && plan.isObsolete(g.getView()) {
 			return Position{}, err
 		}
@@ -185,6 +191,9 @@ func (t *transaction) createCommit(options mls.CommitOptions, generation generat
 
 func (t *transaction) buildCommitOptions(plan commitPlan, held [][]byte) (options mls.CommitOptions, err error) {
 	var removed []mls.LeafIndex
+	if options.Proposals, removed, err = t.proposeReplacements(plan.replace); err != nil {
+		return options, err
+	}
 	for _, user := range plan.remove {
 		index, _, err := t.mls.Tree().FindLeaf([]byte(user))
 		if err != nil {

@@ -33,6 +33,8 @@ type Device struct {
 	inbox      inbox
 	refresher  refresher
 	stateCache stateCache
+	// repairChanged is broadcast when groupView.awaitsRepair of any group may have changed.
+	repairChanged signal
 
 	// ctx ends, with the cause that Err returns, when the device stops for good.
 	ctx                  context.Context

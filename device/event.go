@@ -27,7 +27,8 @@ const (
 	EventJoined
 	// EventRemoved reports that the user's leaf was removed.
 	EventRemoved
-	// EventMalformedCommit reports a commit of Sender that this device cannot process. It resyncs.
+	// EventMalformedCommit reports a commit of Sender that this device cannot process. The
+	// device recovers by itself.
 	EventMalformedCommit
 )
 

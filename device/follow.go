@@ -167,8 +167,18 @@ func (g *group) catchUp(ctx context.Context) (err error) {
 	return err
 }
 
-// ensureCurrent makes the group active and applies the known log. It joins or resyncs if necessary.
+// ensureCurrent makes the group active and applies the known log. If necessary it joins, waits for a
+// repair or resyncs.
 func (g *group) ensureCurrent(ctx context.Context) error {
+	return g.activateState(ctx, !g.device.config.DisableRefresh)
+}
+
+// ensureCurrentWithoutRepair is ensureCurrent for the device that repairs the group.
+func (g *group) ensureCurrentWithoutRepair(ctx context.Context) error {
+	return g.activateState(ctx, false)
+}
+
+func (g *group) activateState(ctx context.Context, mayAwaitRepair bool) error {
 	var conflict *korvelv1.Conflict
 	for attemptCount := 0; ; attemptCount++ {
 		if err := g.join(ctx); err != nil {
@@ -177,7 +187,15 @@ func (g *group) ensureCurrent(ctx context.Context) error {
 		if err := g.catchUp(ctx); err != nil {
 			return err
 		}
-		if view := g.getView(); view.status == statusActive {
+		if view := g.getView(); mayAwaitRepair && view.awaitsRepair() {
+			if err := g.awaitRepair(ctx); err != nil {
+				return err
+			}
+			// Only a later malformed commit is a reason to wait again.
+			current := g.getView()
+			mayAwaitRepair = !current.awaitsRepair() || current.lockoutEpoch > view.lockoutEpoch
+			continue
+		} else if view.status == statusActive {
 			return nil
 		} else if view.status == statusLost && view.needsJoin() {
 			continue

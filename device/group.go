@@ -73,6 +73,8 @@ type progress struct {
 	// or replaces a wrong GroupInfo.
 	// updateTime is when the leaf is updated. Both are Unix milliseconds, and zero if not set.
 	repairTime, updateTime int64
+	// lockoutEpoch, if not zero, is the epoch whose leaves a malformed commit may have locked out.
+	lockoutEpoch uint64
 }
 
 // groupView is what is known about a group without loading its state.
@@ -92,6 +94,8 @@ type groupView struct {
 	dispatchedCount uint64
 	// isUnverified is set from loading until the head is read, since the store may be a backup.
 	isUnverified bool
+	// isRepairing is set while this device restores the other members, and hasRepaired from then on.
+	isRepairing, hasRepaired bool
 }
 
 // isMember reports whether, as far as the device knows, the user has a leaf or may rejoin.
@@ -119,6 +123,14 @@ func (v groupView) needsJoin() bool {
 // needsRemoval reports a removal that the device cannot read in the log.
 func (v groupView) needsRemoval() bool {
 	return v.status == statusLost && !v.needsJoin() && v.membership.GetState() == korvelv1.Membership_REMOVED
+}
+
+func (v groupView) isLockedOut() bool {
+	return v.status == statusLost && v.lockoutEpoch != 0
+}
+
+func (v groupView) awaitsRepair() bool {
+	return v.isLockedOut() || v.isRepairing
 }
 
 func (v groupView) needsRecords() bool {
@@ -151,9 +163,9 @@ type group struct {
 	device *Device
 	id     GroupID
 
-	// commitMutex serialises this device's commits, except refreshes, which wait for nothing.
-	commitMutex, joinMutex contextMutex
-	followTask, upkeepTask task
+	// commitMutex serialises this device's commits, except refreshes and repairs, which wait for nothing.
+	commitMutex, joinMutex             contextMutex
+	followTask, upkeepTask, repairTask task
 	// submittedLevels has a bit for each priority at which a job for the queue is waiting or running.
 	submittedLevels atomic.Uint32
 	// isOrdered reports that the latest refresh order contains the group. isRefreshing is set during a
@@ -262,7 +274,9 @@ func (g *group) schedule() {
 
 func (g *group) scheduleUpkeep(dueTime int64) {
 	delay := time.Until(time.UnixMilli(dueTime))
-	if delay <= 0 {
+	if delay <= 0 && g.getView().isLockedOut() {
+		g.device.scheduleTask(&g.repairTask, g.repairGroup)
+	} else if delay <= 0 {
 		g.device.scheduleTask(&g.upkeepTask, g.runUpkeep)
 	} else if delay <= maintenanceInterval {
 		g.mutex.Lock()

@@ -201,6 +201,7 @@ func encodeProgress(id GroupID, p progress) store.Change {
 	return encodeChange(progressPrefix+id.String(), &storepb.Progress{
 		Status: uint32(p.status), Sequence: p.sequence, Epoch: p.epoch, RevocationCount: p.revocationCount,
 		CredentialEpoch: p.credentialEpoch, RepairUnixMs: p.repairTime, UpdateUnixMs: p.updateTime, MemberCount: p.memberCount,
+		LockoutEpoch: p.lockoutEpoch,
 	})
 }
 
@@ -210,6 +211,7 @@ func decodeProgress(value []byte) (progress, error) {
 	return progress{
 		status: groupStatus(stored.Status), sequence: stored.Sequence, epoch: stored.Epoch, revocationCount: stored.RevocationCount,
 		credentialEpoch: stored.CredentialEpoch, repairTime: stored.RepairUnixMs, updateTime: stored.UpdateUnixMs, memberCount: stored.MemberCount,
+		lockoutEpoch: stored.LockoutEpoch,
 	}, err
 }
 

@@ -59,7 +59,9 @@ func (g *group) join(ctx context.Context) error {
 	}
 	g.device.config.Logger.Info("join is unusable", "user", g.device.User(), "group", g.id, "error", err)
 	err = g.update(func(t *transaction) error {
-		if latest := view.getLatestJoin(); t.status != statusLost && latest > 0 && latest >= t.sequence {
+		if latest := view.getLatestJoin(); t.status == statusLost {
+			t.recordMalformedWelcome(err)
+		} else if latest > 0 && latest >= t.sequence {
 			// The cursor stays, so the next gap also covers the memberships before this join (P7).
 			t.dropState(statusLost, 0)
 		}
@@ -104,11 +106,14 @@ func (g *group) downloadJoin(ctx context.Context, view groupView, minSequence ui
 	needsTree := g.device.mlsConfig.Cache == nil && view.needsJoin() && !view.isStale(g.device.account.revocationCount.Load())
 	request := &korvelv1.GetJoinRequest{OmitTree: !needsTree, MinSequence: minSequence}
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetJoin{GetJoin: request}})
-	g.updateView(func(current *groupView) {
-		current.reportedJoin = max(current.reportedJoin, response.GetJoin().GetLatestSequence())
-		current.head = max(current.head, current.reportedJoin)
-	})
+	g.recordReportedJoin(response.GetJoin().GetLatestSequence())
 	return response.GetJoin(), err
+}
+
+func (g *group) recordReportedJoin(sequence uint64) {
+	g.updateView(func(view *groupView) {
+		view.reportedJoin, view.head = max(view.reportedJoin, sequence), max(view.head, sequence)
+	})
 }
 
 func (g *group) followJoin(ctx context.Context, view groupView, join *korvelv1.GetJoinResponse) (*joinedState, error) {
@@ -127,6 +132,8 @@ func (g *group) followJoin(ctx context.Context, view groupView, join *korvelv1.G
 	joined, err := follow(ctx, join)
 	if err == nil {
 		joined.sequence, joined.previousMemberSequence, joined.externalKey = join.Sequence, join.PreviousMemberSequence, join.ExternalPub
+	} else if join.GetKind() == korvelv1.GetJoinResponse_WELCOME && isSecretDefect(err) {
+		err = &malformedWelcomeError{err, epoch}
 	}
 	return joined, err
 }
@@ -248,7 +255,7 @@ func (t *transaction) adoptJoin(joined *joinedState) error {
 	} else {
 		t.reportGap(min(joined.previousMemberSequence, joined.sequence-1))
 	}
-	t.sequence = joined.sequence
+	t.sequence, t.lockoutEpoch = joined.sequence, 0
 	t.enterEpoch(joined.Group, ownLeaf, joined.Operation)
 	t.verifyExternalKey(joined.externalKey)
 	if joined.LastResort {

@@ -83,8 +83,8 @@ func (d *Device) AddMembers(ctx context.Context, id GroupID, users ...string) (P
 	return d.claimAndCommit(ctx, id, users, Change{}, nil)
 }
 
-// ReplaceMembers removes users and adds them again in one commit. It restores members who cannot
-// follow the group, which would otherwise take one resync, and one epoch, for each.
+// ReplaceMembers removes users and adds them again in one commit. After a malformed commit, a
+// locked-out device does this by itself.
 func (d *Device) ReplaceMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
 	if err := d.SyncGroup(ctx, id); err != nil {
 		return Position{}, err

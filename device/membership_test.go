@@ -134,6 +134,7 @@ func TestReplaceMembersInOneCommit(t *testing.T) {
 	committer, members := h.enrolUser(), []*fixture.Device{h.enrolUser(), h.enrolUser()}
 	group := h.createGroup(committer, members...)
 	h.raiseCredentialEpoch(group, members[0])
+	h.requireDelivery(group, committer, members...)
 	// The second commit replaces a leaf of the last-resort package with the same package.
 	for range 2 {
 		for _, member := range members {
@@ -143,9 +144,8 @@ func TestReplaceMembersInOneCommit(t *testing.T) {
 		h.requireNoError(err)
 		for _, member := range members {
 			member.Connect()
-			h.receiveEvent(member, device.EventRemoved)
-			if joined := h.receiveEvent(member, device.EventJoined); joined.Sequence != position.Sequence {
-				t.Fatalf("joined at sequence %d, expected %d", joined.Sequence, position.Sequence)
+			if event, err := member.Receive(h.ctx); err != nil || event.Kind != device.EventJoined || event.Sequence != position.Sequence {
+				t.Fatalf("event is %+v with error %v, expected only a join at sequence %d", event, err, position.Sequence)
 			}
 		}
 		h.requireDelivery(group, committer, members...)

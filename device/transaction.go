@@ -112,10 +112,14 @@ func (t *transaction) commit() error {
 	d.publish(changes, t.events)
 	g.state = t.groupState
 	g.mutex.Lock()
+	wasLockedOut := g.view.isLockedOut()
 	g.view.progress = t.progress
 	g.view.head = max(g.view.head, t.sequence)
 	g.trimQueue()
 	g.mutex.Unlock()
+	if wasLockedOut {
+		d.repairChanged.broadcast()
+	}
 	// The writer is ordered, so a secret is never deleted from the store before its result is there.
 	for _, operation := range t.operations {
 		d.consumeOperation(operation)
@@ -146,7 +150,7 @@ func (t *transaction) dropState(status groupStatus, maxDelay time.Duration) {
 	delay := backoff.DrawJitter(maxDelay) + backoff.ComputeDelay(2*int(g.lossCount)-1, maxResyncBackoff)
 	g.mutex.Unlock()
 	t.groupState = groupState{tree: t.tree}
-	t.status, t.repairTime, t.updateTime = status, computeDueTime(delay), 0
+	t.status, t.repairTime, t.updateTime, t.lockoutEpoch = status, computeDueTime(delay), 0, 0
 }
 
 func computeDueTime(delay time.Duration) int64 {
@@ -274,9 +278,7 @@ func (t *transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool
 	case errors.Is(err, virtualclient.ErrUnknownEpoch) && !isAccountCurrent:
 		return errAccountBehind
 	case errors.Is(err, mls.ErrRemoved):
-		t.addEvent(EventRemoved, record, nil)
-		// The epoch stays, because the same commit may add the user again.
-		t.dropState(statusRemoved, 0)
+		t.applyOwnRemoval(record)
 		return nil
 	case isAnyError(err, virtualclient.ErrUnknownEpoch, virtualclient.ErrGenerationConsumed, mls.ErrMissingProposal):
 		d.config.Logger.Warn("secrets of a commit are unavailable", "group", t.group.id, "sequence", record.Sequence, "error", err)
@@ -284,7 +286,7 @@ func (t *transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool
 	default:
 		d.config.Logger.Warn("malformed commit", "group", t.group.id, "sequence", record.Sequence, "error", err)
 		t.addEvent(EventMalformedCommit, record, nil)
-		t.dropState(statusLost, t.scaleByMembers(resyncDelayPerMember))
+		t.dropStateAfterMalformedCommit(record, err)
 	}
 	t.epoch = max(t.epoch, record.Epoch+1)
 	return nil

@@ -80,6 +80,7 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "get_group_info", destination: destinationGroup, isChunked: true, isRead: true},
 	{name: "leave", destination: destinationGroup},
 	{name: "cancel_rejoin", destination: destinationGroup},
+	{name: "lease_repair", destination: destinationGroup},
 })
 
 func indexRequestKinds(kinds []requestKind) (byNumber [64]*requestKind) {

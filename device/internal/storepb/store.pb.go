@@ -231,6 +231,7 @@ type Progress struct {
 	RepairUnixMs    int64                  `protobuf:"varint,6,opt,name=repair_unix_ms,json=repairUnixMs,proto3" json:"repair_unix_ms,omitempty"`
 	UpdateUnixMs    int64                  `protobuf:"varint,7,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	MemberCount     uint32                 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	LockoutEpoch    uint64                 `protobuf:"varint,9,opt,name=lockout_epoch,json=lockoutEpoch,proto3" json:"lockout_epoch,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -317,6 +318,13 @@ func (x *Progress) GetUpdateUnixMs() int64 {
 func (x *Progress) GetMemberCount() uint32 {
 	if x != nil {
 		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *Progress) GetLockoutEpoch() uint64 {
+	if x != nil {
+		return x.LockoutEpoch
 	}
 	return 0
 }
@@ -656,7 +664,7 @@ const file_device_internal_storepb_store_proto_rawDesc = "" +
 	"\x10lacks_credential\x18\x13 \x01(\bR\x0flacksCredential\x1aB\n" +
 	"\x14EpochSeenUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x99\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbe\x02\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -665,7 +673,8 @@ const file_device_internal_storepb_store_proto_rawDesc = "" +
 	"\x10credential_epoch\x18\x05 \x01(\x04R\x0fcredentialEpoch\x12$\n" +
 	"\x0erepair_unix_ms\x18\x06 \x01(\x03R\frepairUnixMs\x12$\n" +
 	"\x0eupdate_unix_ms\x18\a \x01(\x03R\fupdateUnixMs\x12!\n" +
-	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\xfb\x01\n" +
+	"\fmember_count\x18\b \x01(\rR\vmemberCount\x12#\n" +
+	"\rlockout_epoch\x18\t \x01(\x04R\flockoutEpoch\"\xfb\x01\n" +
 	"\n" +
 	"GroupState\x12\x1b\n" +
 	"\tmls_state\x18\x01 \x01(\fR\bmlsState\x12\x1c\n" +

@@ -113,6 +113,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.RepairUnixMs = m.RepairUnixMs
 	r.UpdateUnixMs = m.UpdateUnixMs
 	r.MemberCount = m.MemberCount
+	r.LockoutEpoch = m.LockoutEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -465,6 +466,11 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LockoutEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockoutEpoch))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.MemberCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberCount))
@@ -883,6 +889,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.MemberCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberCount))
+	}
+	if m.LockoutEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockoutEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1828,6 +1837,25 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MemberCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockoutEpoch", wireType)
+			}
+			m.LockoutEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockoutEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

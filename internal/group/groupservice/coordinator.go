@@ -20,8 +20,9 @@ const (
 // for the one proposal that changes the group, and for no other wait.
 type coordinator struct {
 	sync.Mutex
-	schedule group.Schedule
-	queue    group.CommitQueue
+	schedule    group.Schedule
+	queue       group.CommitQueue
+	repairLease group.RepairLease
 	// epoch is the one that schedule refers to.
 	epoch uint64
 	// changed, if not nil, is closed once getVersion differs from version.
@@ -147,7 +148,8 @@ func (s *coordinatorSet) lockGroup(id group.ID) (_ *coordinator, unlock func()) 
 }
 
 func isUnused(_ group.ID, c *coordinator) bool {
-	return c.referenceCount == 0 && c.schedule.IsIdle(time.Now()) && c.queue.IsIdle(time.Now())
+	now := time.Now()
+	return c.referenceCount == 0 && c.schedule.IsIdle(now) && c.queue.IsIdle(now) && c.repairLease.IsIdle(now)
 }
 
 func (s *coordinatorSet) runCleanup(ctx context.Context) {

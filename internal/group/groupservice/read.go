@@ -36,6 +36,9 @@ func (c *call) serveRead(request *korvelv1.Request) (*korvelv1.Response, error) 
 			response.Tree = snappy.Encode(nil, response.Tree)
 		}
 		return &korvelv1.Response{Body: &korvelv1.Response_GroupInfo{GroupInfo: response}}, err
+	case *korvelv1.Request_LeaseRepair:
+		response, err := c.leaseRepair(body.LeaseRepair)
+		return &korvelv1.Response{Body: &korvelv1.Response_RepairLease{RepairLease: response}}, err
 	}
 	return nil, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "%T is not a group request", request.Body)
 }

@@ -553,6 +553,7 @@ type Request struct {
 	//	*Request_GetGroupInfo
 	//	*Request_Leave
 	//	*Request_CancelRejoin
+	//	*Request_LeaseRepair
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -868,6 +869,15 @@ func (x *Request) GetCancelRejoin() *CancelRejoinRequest {
 	return nil
 }
 
+func (x *Request) GetLeaseRepair() *LeaseRepairRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_LeaseRepair); ok {
+			return x.LeaseRepair
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -984,6 +994,10 @@ type Request_CancelRejoin struct {
 	CancelRejoin *CancelRejoinRequest `protobuf:"bytes,37,opt,name=cancel_rejoin,json=cancelRejoin,proto3,oneof"`
 }
 
+type Request_LeaseRepair struct {
+	LeaseRepair *LeaseRepairRequest `protobuf:"bytes,38,opt,name=lease_repair,json=leaseRepair,proto3,oneof"`
+}
+
 func (*Request_Send) isRequest_Body() {}
 
 func (*Request_Commit) isRequest_Body() {}
@@ -1040,6 +1054,8 @@ func (*Request_Leave) isRequest_Body() {}
 
 func (*Request_CancelRejoin) isRequest_Body() {}
 
+func (*Request_LeaseRepair) isRequest_Body() {}
+
 // Response answers the request with the same id. A success with nothing to return has no body.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1064,6 +1080,7 @@ type Response struct {
 	//	*Response_Join
 	//	*Response_Tree
 	//	*Response_GroupInfo
+	//	*Response_RepairLease
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1255,6 +1272,15 @@ func (x *Response) GetGroupInfo() *GetGroupInfoResponse {
 	return nil
 }
 
+func (x *Response) GetRepairLease() *LeaseRepairResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_RepairLease); ok {
+			return x.RepairLease
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -1319,6 +1345,10 @@ type Response_GroupInfo struct {
 	GroupInfo *GetGroupInfoResponse `protobuf:"bytes,17,opt,name=group_info,json=groupInfo,proto3,oneof"`
 }
 
+type Response_RepairLease struct {
+	RepairLease *LeaseRepairResponse `protobuf:"bytes,18,opt,name=repair_lease,json=repairLease,proto3,oneof"`
+}
+
 func (*Response_Error) isResponse_Body() {}
 
 func (*Response_Send) isResponse_Body() {}
@@ -1348,6 +1378,8 @@ func (*Response_Join) isResponse_Body() {}
 func (*Response_Tree) isResponse_Body() {}
 
 func (*Response_GroupInfo) isResponse_Body() {}
+
+func (*Response_RepairLease) isResponse_Body() {}
 
 var File_proto_korvel_v1_delivery_proto protoreflect.FileDescriptor
 
@@ -1386,7 +1418,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\"\x15\n" +
 	"\x13CloseSessionRequest\"\r\n" +
-	"\vPingRequest\"\x82\x0f\n" +
+	"\vPingRequest\"\xc6\x0f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1420,8 +1452,9 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\bget_tree\x18\" \x01(\v2\x19.korvel.v1.GetTreeRequestH\x00R\agetTree\x12F\n" +
 	"\x0eget_group_info\x18# \x01(\v2\x1e.korvel.v1.GetGroupInfoRequestH\x00R\fgetGroupInfo\x12/\n" +
 	"\x05leave\x18$ \x01(\v2\x17.korvel.v1.LeaveRequestH\x00R\x05leave\x12E\n" +
-	"\rcancel_rejoin\x18% \x01(\v2\x1e.korvel.v1.CancelRejoinRequestH\x00R\fcancelRejoinB\x06\n" +
-	"\x04body\"\xd3\a\n" +
+	"\rcancel_rejoin\x18% \x01(\v2\x1e.korvel.v1.CancelRejoinRequestH\x00R\fcancelRejoin\x12B\n" +
+	"\flease_repair\x18& \x01(\v2\x1d.korvel.v1.LeaseRepairRequestH\x00R\vleaseRepairB\x06\n" +
+	"\x04body\"\x98\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x1a.korvel.v1.GenerationRangeR\vgenerations\x12(\n" +
@@ -1444,7 +1477,8 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x04join\x18\x0f \x01(\v2\x1a.korvel.v1.GetJoinResponseH\x00R\x04join\x120\n" +
 	"\x04tree\x18\x10 \x01(\v2\x1a.korvel.v1.GetTreeResponseH\x00R\x04tree\x12@\n" +
 	"\n" +
-	"group_info\x18\x11 \x01(\v2\x1f.korvel.v1.GetGroupInfoResponseH\x00R\tgroupInfoB\x06\n" +
+	"group_info\x18\x11 \x01(\v2\x1f.korvel.v1.GetGroupInfoResponseH\x00R\tgroupInfo\x12C\n" +
+	"\frepair_lease\x18\x12 \x01(\v2\x1e.korvel.v1.LeaseRepairResponseH\x00R\vrepairLeaseB\x06\n" +
 	"\x04body2J\n" +
 	"\bDelivery\x12>\n" +
 	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x01B0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
@@ -1503,18 +1537,20 @@ var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*GetGroupInfoRequest)(nil),       // 37: korvel.v1.GetGroupInfoRequest
 	(*LeaveRequest)(nil),              // 38: korvel.v1.LeaveRequest
 	(*CancelRejoinRequest)(nil),       // 39: korvel.v1.CancelRejoinRequest
-	(*GenerationRange)(nil),           // 40: korvel.v1.GenerationRange
-	(*SendResponse)(nil),              // 41: korvel.v1.SendResponse
-	(*CommitResponse)(nil),            // 42: korvel.v1.CommitResponse
-	(*GetLinkResponse)(nil),           // 43: korvel.v1.GetLinkResponse
-	(*RevocationStatus)(nil),          // 44: korvel.v1.RevocationStatus
-	(*ListDevicesResponse)(nil),       // 45: korvel.v1.ListDevicesResponse
-	(*ClaimKeyPackageResponse)(nil),   // 46: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesResponse)(nil),  // 47: korvel.v1.CountKeyPackagesResponse
-	(*FetchResponse)(nil),             // 48: korvel.v1.FetchResponse
-	(*GetJoinResponse)(nil),           // 49: korvel.v1.GetJoinResponse
-	(*GetTreeResponse)(nil),           // 50: korvel.v1.GetTreeResponse
-	(*GetGroupInfoResponse)(nil),      // 51: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairRequest)(nil),        // 40: korvel.v1.LeaseRepairRequest
+	(*GenerationRange)(nil),           // 41: korvel.v1.GenerationRange
+	(*SendResponse)(nil),              // 42: korvel.v1.SendResponse
+	(*CommitResponse)(nil),            // 43: korvel.v1.CommitResponse
+	(*GetLinkResponse)(nil),           // 44: korvel.v1.GetLinkResponse
+	(*RevocationStatus)(nil),          // 45: korvel.v1.RevocationStatus
+	(*ListDevicesResponse)(nil),       // 46: korvel.v1.ListDevicesResponse
+	(*ClaimKeyPackageResponse)(nil),   // 47: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesResponse)(nil),  // 48: korvel.v1.CountKeyPackagesResponse
+	(*FetchResponse)(nil),             // 49: korvel.v1.FetchResponse
+	(*GetJoinResponse)(nil),           // 50: korvel.v1.GetJoinResponse
+	(*GetTreeResponse)(nil),           // 51: korvel.v1.GetTreeResponse
+	(*GetGroupInfoResponse)(nil),      // 52: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairResponse)(nil),       // 53: korvel.v1.LeaseRepairResponse
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	9,  // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
@@ -1554,29 +1590,31 @@ var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	37, // 34: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
 	38, // 35: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
 	39, // 36: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	40, // 37: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	13, // 38: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	41, // 39: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	42, // 40: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	6,  // 41: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	12, // 42: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	43, // 43: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	44, // 44: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	45, // 45: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	40, // 46: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	46, // 47: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	47, // 48: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	48, // 49: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	49, // 50: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	50, // 51: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	51, // 52: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	0,  // 53: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
-	1,  // 54: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
-	54, // [54:55] is the sub-list for method output_type
-	53, // [53:54] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	40, // 37: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
+	41, // 38: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	13, // 39: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	42, // 40: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	43, // 41: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	6,  // 42: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	12, // 43: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	44, // 44: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	45, // 45: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	46, // 46: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	41, // 47: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	47, // 48: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	48, // 49: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	49, // 50: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	50, // 51: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	51, // 52: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	52, // 53: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	53, // 54: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
+	0,  // 55: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
+	1,  // 56: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
+	56, // [56:57] is the sub-list for method output_type
+	55, // [55:56] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -1616,6 +1654,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_GetGroupInfo)(nil),
 		(*Request_Leave)(nil),
 		(*Request_CancelRejoin)(nil),
+		(*Request_LeaseRepair)(nil),
 	}
 	file_proto_korvel_v1_delivery_proto_msgTypes[10].OneofWrappers = []any{
 		(*Response_Error)(nil),
@@ -1633,6 +1672,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Response_Join)(nil),
 		(*Response_Tree)(nil),
 		(*Response_GroupInfo)(nil),
+		(*Response_RepairLease)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

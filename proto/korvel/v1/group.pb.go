@@ -1397,6 +1397,114 @@ func (x *GetGroupInfoResponse) GetReservedMs() uint32 {
 	return 0
 }
 
+// LeaseRepairRequest asks whether this device, which a malformed commit has locked out, should resync
+// and replace the other members' leaves. The service selects one device at a time.
+type LeaseRepairRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lease is refused if the user has a join after this sequence, which the device should follow.
+	AfterSequence uint64 `protobuf:"varint,1,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	// End the device's lease instead.
+	Release       bool `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseRepairRequest) Reset() {
+	*x = LeaseRepairRequest{}
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseRepairRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseRepairRequest) ProtoMessage() {}
+
+func (x *LeaseRepairRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseRepairRequest.ProtoReflect.Descriptor instead.
+func (*LeaseRepairRequest) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LeaseRepairRequest) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+func (x *LeaseRepairRequest) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
+type LeaseRepairResponse struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Granted            bool                   `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`
+	LatestJoinSequence uint64                 `protobuf:"varint,2,opt,name=latest_join_sequence,json=latestJoinSequence,proto3" json:"latest_join_sequence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *LeaseRepairResponse) Reset() {
+	*x = LeaseRepairResponse{}
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseRepairResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseRepairResponse) ProtoMessage() {}
+
+func (x *LeaseRepairResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseRepairResponse.ProtoReflect.Descriptor instead.
+func (*LeaseRepairResponse) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *LeaseRepairResponse) GetGranted() bool {
+	if x != nil {
+		return x.Granted
+	}
+	return false
+}
+
+func (x *LeaseRepairResponse) GetLatestJoinSequence() uint64 {
+	if x != nil {
+		return x.LatestJoinSequence
+	}
+	return 0
+}
+
 // LeaveRequest makes the service propose the user's removal in each epoch until it is committed.
 type LeaveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1406,7 +1514,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1526,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1539,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
 }
 
 // CancelRejoinRequest removes an evicted user, who has no leaf for a commit to remove.
@@ -1444,7 +1552,7 @@ type CancelRejoinRequest struct {
 
 func (x *CancelRejoinRequest) Reset() {
 	*x = CancelRejoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1564,7 @@ func (x *CancelRejoinRequest) String() string {
 func (*CancelRejoinRequest) ProtoMessage() {}
 
 func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1577,7 @@ func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRejoinRequest.ProtoReflect.Descriptor instead.
 func (*CancelRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CancelRejoinRequest) GetUser() string {
@@ -1591,7 +1699,13 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x06pruned\x18\x03 \x01(\bR\x06pruned\x12#\n" +
 	"\rhead_sequence\x18\x04 \x01(\x04R\fheadSequence\x12\x1f\n" +
 	"\vreserved_ms\x18\x05 \x01(\rR\n" +
-	"reservedMs\"\x0e\n" +
+	"reservedMs\"U\n" +
+	"\x12LeaseRepairRequest\x12%\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\bR\arelease\"a\n" +
+	"\x13LeaseRepairResponse\x12\x18\n" +
+	"\agranted\x18\x01 \x01(\bR\agranted\x120\n" +
+	"\x14latest_join_sequence\x18\x02 \x01(\x04R\x12latestJoinSequence\"\x0e\n" +
 	"\fLeaveRequest\")\n" +
 	"\x13CancelRejoinRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04userB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
@@ -1609,7 +1723,7 @@ func file_proto_korvel_v1_group_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_group_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(Record_Kind)(0),             // 0: korvel.v1.Record.Kind
 	(GetJoinResponse_Kind)(0),    // 1: korvel.v1.GetJoinResponse.Kind
@@ -1632,8 +1746,10 @@ var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(*GetTreeResponse)(nil),      // 18: korvel.v1.GetTreeResponse
 	(*GetGroupInfoRequest)(nil),  // 19: korvel.v1.GetGroupInfoRequest
 	(*GetGroupInfoResponse)(nil), // 20: korvel.v1.GetGroupInfoResponse
-	(*LeaveRequest)(nil),         // 21: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),  // 22: korvel.v1.CancelRejoinRequest
+	(*LeaseRepairRequest)(nil),   // 21: korvel.v1.LeaseRepairRequest
+	(*LeaseRepairResponse)(nil),  // 22: korvel.v1.LeaseRepairResponse
+	(*LeaveRequest)(nil),         // 23: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),  // 24: korvel.v1.CancelRejoinRequest
 }
 var file_proto_korvel_v1_group_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Record.kind:type_name -> korvel.v1.Record.Kind
@@ -1662,7 +1778,7 @@ func file_proto_korvel_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_group_proto_rawDesc), len(file_proto_korvel_v1_group_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

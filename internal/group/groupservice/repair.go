@@ -1,0 +1,30 @@
+package groupservice
+
+import (
+	"time"
+
+	"korvel.example/korvel/internal/group"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// leaseRepair reads the user's joins under the group's lock, so a user whom the previous holder has
+// restored never gets the lease.
+func (c *call) leaseRepair(request *korvelv1.LeaseRepairRequest) (*korvelv1.LeaseRepairResponse, error) {
+	coordinator, unlock := c.coordinators.lockGroup(c.id)
+	defer unlock()
+	response := &korvelv1.LeaseRepairResponse{}
+	if request.Release {
+		coordinator.repairLease.Release(c.caller.DeviceKey)
+		return response, nil
+	}
+	return response, c.readSnapshot(func(view *group.View) error {
+		member, err := view.GetEntitledMember(c.id, c.caller.User)
+		if err != nil {
+			return err
+		}
+		response.LatestJoinSequence = member.Joins[len(member.Joins)-1].Sequence
+		response.Granted = response.LatestJoinSequence <= request.AfterSequence &&
+			coordinator.repairLease.Acquire(c.caller.User, c.caller.DeviceKey, int(view.GetGroup(c.id).GetMemberCount()), time.Now())
+		return nil
+	})
+}
