@@ -35,3 +35,24 @@ They now run in sequence within a group.
 The checker first read all files once for every 256 MiB, which is quadratic and took 2 minutes for the first gigabyte.
 Chunks now carry one of 256 partitions, so each byte is decoded once, partitions are checked in parallel, and leaf keys
 are compared across all of them. A history of 6.4 MB, with 163,000 memberships and 1.2 million deliveries, takes 0.63 core-seconds.
+
+## Causes of gaps
+P7 first accepted any gap, so an SDK that dropped readable messages and reported a gap would have passed.
+
+| Option | Result |
+|---|---|
+| The SDK names the cause in its event | Not built: the code under test would excuse itself |
+| Any commit of a stolen device excuses a gap until the next join | Tried on a history that had no better record. It would also excuse failing on that device's valid commits |
+| The stolen device records which commits it built to be unprocessable, and the log gives the rest | Chosen. A lockout ends at the user's first later join, not at the one that the device chose |
+
+The last run of `audit.toml` before this change had 10,163 messages in gaps: 9,913 encrypted before the reader's join and, by the
+second option, 250 after a commit of the reader's own stolen device. We expected restored stores and the stolen device's messages
+to need causes of their own, but no run has shown such a gap.
+
+Three bugs were planted in the SDK, one at a time. No other check reported any of them.
+
+| Planted bug | Workload | Messages without a cause |
+|---|---|---|
+| Every 50th record from another user is reported as a gap | `random.toml` | 380 |
+| Keys of past epochs are deleted at every commit | `random.toml` | 6,065 |
+| A device follows its latest join instead of the earliest that it missed | Generated, with malformed commits and hijacked leaves | 4 |
