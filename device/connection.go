@@ -21,6 +21,9 @@ const (
 	subscribeBatchSize = 1024
 	// maxBackgroundBytes bounds the background replies in flight, behind which a refresh would wait.
 	maxBackgroundBytes = 2 << 20
+	// maxMissedRecordBytes bounds the records that one subscription request brings after a change of
+	// node. The first of an online period asks for none, because a revocation may be waiting for the link.
+	maxMissedRecordBytes = 128 << 10
 	// headsTimeout bounds how long a refresh waits to learn the groups' heads after connecting.
 	headsTimeout = 500 * time.Millisecond
 )
@@ -34,6 +37,7 @@ type connection struct {
 	// accountKnown is closed after the first account sync.
 	headsKnown, accountKnown         chan struct{}
 	markHeadsKnown, markAccountKnown func()
+	hasResumed                       atomic.Bool
 	maintenanceTimer                 *time.Timer
 	backgroundWindow                 requestWindow
 	refreshWindows                   refreshWindows
@@ -138,11 +142,19 @@ func (d *Device) resume(c *connection, hello *korvelv1.Hello) {
 	timer := time.AfterFunc(headsTimeout, c.markHeadsKnown)
 	defer timer.Stop()
 	d.scheduleGroups()
-	d.subscribe(c.ctx, groups)
+	var maxRecordBytes uint32
+	if c.hasResumed.Swap(true) {
+		maxRecordBytes = maxMissedRecordBytes
+	}
+	d.subscribeWithRecords(c.ctx, groups, maxRecordBytes)
 	c.markHeadsKnown()
 }
 
 func (d *Device) subscribe(ctx context.Context, groups []*group) {
+	d.subscribeWithRecords(ctx, groups, 0)
+}
+
+func (d *Device) subscribeWithRecords(ctx context.Context, groups []*group, maxRecordBytes uint32) {
 	var cursors []*korvelv1.GroupCursor
 	for _, g := range groups {
 		if view := g.getView(); view.isMember() {
@@ -151,7 +163,7 @@ func (d *Device) subscribe(ctx context.Context, groups []*group) {
 	}
 	var calls sync.WaitGroup
 	for batch := range slices.Chunk(cursors, subscribeBatchSize) {
-		request := &korvelv1.Request{Body: &korvelv1.Request_Subscribe{Subscribe: &korvelv1.SubscribeRequest{Groups: batch}}}
+		request := &korvelv1.Request{Body: &korvelv1.Request_Subscribe{Subscribe: &korvelv1.SubscribeRequest{Groups: batch, MaxRecordBytes: maxRecordBytes}}}
 		calls.Go(func() {
 			d.retry(ctx, func(ctx context.Context) error {
 				_, err := d.call(ctx, request)

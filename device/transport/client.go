@@ -1,12 +1,12 @@
 // Package transport connects devices to the delivery service. A Client keeps one connection to some
-// node, fails over when that node stops serving, and batches the requests of all its sessions.
+// node, fails over when that node stops serving, returns to it once it has recovered, and batches the
+// requests of all its sessions.
 package transport
 
 import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -22,8 +22,12 @@ var ErrClosed = errors.New("transport: closed")
 type Config struct {
 	// Addresses are the host:port addresses of the nodes.
 	Addresses []string
-	// PreferredAddress is tried first if it is among Addresses. The others are tried in a random order.
+	// PreferredAddress is tried first, and the others in a random order. If it is not among Addresses,
+	// a random one is preferred, which spreads clients evenly over the nodes.
 	PreferredAddress string
+	// RebalancePeriod (default 2 minutes) bounds the random time after which a client on another node
+	// tries to return to its preferred one. Calls in flight finish on the node that they were sent to.
+	RebalancePeriod time.Duration
 	// TLS verifies the nodes. Nil uses the system's roots.
 	TLS *tls.Config
 	// UseGRPC carries the frames over gRPC instead of WebSocket. Turn it on behind a proxy that passes
@@ -76,7 +80,7 @@ func Dial(config Config) *Client {
 	if len(config.Addresses) == 0 {
 		c.cancel(errors.New("transport: Config.Addresses is empty"))
 	}
-	go c.maintainConnection()
+	go newConnector(c).maintainConnection()
 	return c
 }
 
@@ -92,47 +96,6 @@ func (c *Client) Reconnect() {
 	defer c.mutex.RUnlock()
 	if c.current != nil {
 		c.current.cancel(errors.New("reconnect requested"))
-	}
-}
-
-func (c *Client) maintainConnection() {
-	defer close(c.stopped)
-	nodes, readTimeout := newDialer(c.config), minReadTimeout
-	failureCount, isolatedCount := 0, 0
-	var congestionEnd time.Time
-	var minUnavailableUptime time.Duration
-	for ; c.ctx.Err() == nil; c.waitForSession() {
-		conn := newConnection(c.ctx)
-		conn.minIsolatedUptime = computeMinIsolatedUptime(isolatedCount, len(nodes.addresses))
-		conn.minUnavailableUptime = minUnavailableUptime
-		conn.notificationsOnly = time.Now().Before(congestionEnd)
-		err := conn.open(c.config, nodes, readTimeout)
-		start := time.Now()
-		if err == nil {
-			c.setConnection(conn, nil)
-			err = conn.run(c, readTimeout)
-		}
-		if time.Since(start) > time.Second {
-			failureCount, isolatedCount = 0, 0
-		}
-		if time.Since(start) > 2*maxReadTimeout {
-			readTimeout, minUnavailableUptime = minReadTimeout, 0
-		}
-		if errors.Is(err, errReadTimeout) {
-			// The cause may be a slow link instead of a failed node.
-			readTimeout = min(readTimeout*3/2, maxReadTimeout)
-		} else if errors.Is(err, errNodeIsolated) {
-			isolatedCount++
-		} else if errors.Is(err, errNodeUnavailable) {
-			// If every node refuses, reconnecting only adds to their load.
-			minUnavailableUptime = min(2*(minUnavailableUptime+unavailableTimeout), maxReadTimeout)
-		} else if errors.Is(err, errPushCongestion) {
-			congestionEnd = time.Now().Add(congestionDuration)
-		}
-		c.setConnection(nil, fmt.Errorf("node %s: %w", conn.address, err))
-		if failureCount++; failureCount >= len(nodes.addresses) {
-			waitBeforeRetry(c.ctx, nil, failureCount/len(nodes.addresses))
-		}
 	}
 }
 
@@ -159,6 +122,22 @@ func (c *Client) setConnection(conn *connection, err error) {
 	c.current, c.lastError = conn, err
 	close(c.changed)
 	c.changed = make(chan struct{})
+}
+
+func (c *Client) isCurrent(conn *connection) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.current == conn
+}
+
+// getAnySession returns nil if there is no session.
+func (c *Client) getAnySession() *Session {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, session := range c.sessions {
+		return session
+	}
+	return nil
 }
 
 func (c *Client) countSessions() int {

@@ -7,12 +7,15 @@ import (
 	"sync"
 	"time"
 
+	"korvel.example/korvel/device/internal/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
 	// targetFrameBytes keeps frames short, because a node handles no request of a partial frame.
 	targetFrameBytes = 16 << 10
+	// drainTimeout exceeds the time for which a node holds a long poll.
+	drainTimeout = time.Minute
 )
 
 // connection is one Exchange stream to one node.
@@ -24,6 +27,8 @@ type connection struct {
 	hello   *korvelv1.Hello
 	health  health
 	wake    chan struct{}
+	// suspected is signalled when health.isSuspect is set.
+	suspected chan struct{}
 
 	// minUnavailableUptime is the uptime before which refusals do not end the connection.
 	minUnavailableUptime time.Duration
@@ -33,19 +38,26 @@ type connection struct {
 
 	mutex         sync.Mutex
 	lastRequestID uint64
-	pending       map[uint64]chan *korvelv1.Response
+	pending       map[uint64]pendingRequest
 	priorityQueue []queuedRequest
 	normalQueue   []queuedRequest
 }
 
+// pendingRequest is a request without a response.
+type pendingRequest struct {
+	reply     chan<- *korvelv1.Response
+	byteCount int
+}
+
 type queuedRequest struct {
 	*korvelv1.Request
+	byteCount int
 	// handleDequeue may be nil.
 	handleDequeue func()
 }
 
 func newConnection(ctx context.Context) *connection {
-	c := &connection{wake: make(chan struct{}, 1), pending: map[uint64]chan *korvelv1.Response{}}
+	c := &connection{wake: make(chan struct{}, 1), suspected: make(chan struct{}, 1), pending: map[uint64]pendingRequest{}}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	return c
 }
@@ -92,8 +104,8 @@ func (c *connection) receiveFrame() (*korvelv1.ServerFrame, error) {
 	return frame, err
 }
 
-// run serves the connection until it fails, and returns the cause.
-func (c *connection) run(client *Client, readTimeout time.Duration) error {
+// run serves the connection until it ends.
+func (c *connection) run(client *Client, readTimeout time.Duration) {
 	go c.writeFrames()
 	go c.monitorHealth(readTimeout)
 	var congestion congestionDetector
@@ -101,10 +113,13 @@ func (c *connection) run(client *Client, readTimeout time.Duration) error {
 		frame, err := c.receiveFrame()
 		if err != nil {
 			c.cancel(err)
-			return context.Cause(c.ctx)
+			return
 		}
 		congestion.countResponses(frame.Responses)
 		c.deliverResponses(frame.Responses)
+		if !client.isCurrent(c) {
+			continue // The sessions subscribe again on the current connection.
+		}
 		client.dispatchPushes(frame)
 		// Sessions that share a connection share each push, so fetching would cost them more.
 		if !c.notificationsOnly && client.countSessions() == 1 && congestion.observeFrame(frame, time.Duration(c.health.uptime.Load()), c.sendPing) {
@@ -117,21 +132,21 @@ func (c *connection) deliverResponses(responses []*korvelv1.Response) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, response := range responses {
-		if reply, isPending := c.pending[response.Id]; isPending {
+		if request, isPending := c.pending[response.Id]; isPending {
 			delete(c.pending, response.Id)
-			reply <- response
+			request.reply <- response
 		}
 	}
 }
 
 // enqueue assigns request an ID and returns the channel that receives its response.
 func (c *connection) enqueue(request *korvelv1.Request, options callOptions) <-chan *korvelv1.Response {
-	reply := make(chan *korvelv1.Response, 1)
+	reply, byteCount := make(chan *korvelv1.Response, 1), request.SizeVT()
 	c.mutex.Lock()
 	c.lastRequestID++
 	request.Id = c.lastRequestID
-	c.pending[request.Id] = reply
-	if queued := (queuedRequest{request, options.handleDequeue}); options.hasPriority {
+	c.pending[request.Id] = pendingRequest{reply, byteCount}
+	if queued := (queuedRequest{request, byteCount, options.handleDequeue}); options.hasPriority {
 		c.priorityQueue = append(c.priorityQueue, queued)
 	} else {
 		c.normalQueue = append(c.normalQueue, queued)
@@ -139,6 +154,28 @@ func (c *connection) enqueue(request *korvelv1.Request, options callOptions) <-c
 	c.mutex.Unlock()
 	sendSignal(c.wake)
 	return reply
+}
+
+// countPending returns the number and the size of the requests without a response.
+func (c *connection) countPending() (requestCount, byteCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, request := range c.pending {
+		byteCount += request.byteCount
+	}
+	return len(c.pending), byteCount
+}
+
+// closeWhenAnswered ends a replaced connection once its requests have responses, or after drainTimeout.
+func (c *connection) closeWhenAnswered() {
+	defer c.cancel(errConnectionUnused)
+	ctx, cancel := context.WithTimeout(c.ctx, drainTimeout)
+	defer cancel()
+	for backoff.Sleep(ctx, healthInterval) == nil {
+		if requestCount, _ := c.countPending(); requestCount == 0 {
+			return
+		}
+	}
 }
 
 // sendSignal does nothing if signals is full.
@@ -156,6 +193,9 @@ func (c *connection) waitForResponse(ctx context.Context, reply <-chan *korvelv1
 		c.health.recordResponse(response)
 		return response
 	case <-c.ctx.Done():
+		if len(reply) > 0 {
+			return <-reply
+		}
 		ctx = c.ctx
 	case <-ctx.Done():
 	}
@@ -190,7 +230,7 @@ func (c *connection) takeBatch() []*korvelv1.Request {
 		count := 0
 		for ; count < len(*queue) && byteCount < targetFrameBytes; count++ {
 			queued := (*queue)[count]
-			batch, byteCount = append(batch, queued.Request), byteCount+queued.SizeVT()
+			batch, byteCount = append(batch, queued.Request), byteCount+queued.byteCount
 			if queued.handleDequeue != nil {
 				queued.handleDequeue()
 			}

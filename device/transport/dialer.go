@@ -17,6 +17,8 @@ type dialer struct {
 	dialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	addresses   []string
 	nextIndex   int
+	// preferredAddress is the first that is dialled.
+	preferredAddress string
 }
 
 type dialResult struct {
@@ -31,8 +33,22 @@ func newDialer(config Config) *dialer {
 		d.dialContext = (&net.Dialer{}).DialContext
 	}
 	rand.Shuffle(len(d.addresses), func(i, j int) { d.addresses[i], d.addresses[j] = d.addresses[j], d.addresses[i] })
-	d.nextIndex = max(0, slices.Index(d.addresses, config.PreferredAddress))
+	if d.nextIndex = max(0, slices.Index(d.addresses, config.PreferredAddress)); len(d.addresses) > 0 {
+		d.preferredAddress = d.addresses[d.nextIndex]
+	}
 	return d
+}
+
+// selectPreferredNode returns a dialer of the preferred address alone.
+func (d *dialer) selectPreferredNode() *dialer {
+	return newDialer(Config{Addresses: []string{d.preferredAddress}, DialContext: d.dialContext})
+}
+
+// skipAddress keeps the next dial from starting with address.
+func (d *dialer) skipAddress(address string) {
+	if d.addresses[d.nextIndex] == address {
+		d.nextIndex = (d.nextIndex + 1) % len(d.addresses)
+	}
 }
 
 // dialNextNode returns the first socket that connects, or the last failure. Only the TCP handshake

@@ -13,12 +13,18 @@ import (
 
 const (
 	healthInterval = 250 * time.Millisecond
-	// A silent node is pinged after busyPingDelay if a response is due, else after idlePingDelay.
-	busyPingDelay = 500 * time.Millisecond
-	idlePingDelay = 10 * time.Second
+	// A silent node is pinged after busyPingDelay if a response is due. Otherwise it is pinged once after
+	// activePingDelay, while a phone's radio is still on, and then after each idlePingDelay.
+	busyPingDelay   = 500 * time.Millisecond
+	activePingDelay = 2 * time.Second
+	idlePingDelay   = 10 * time.Second
 	// The read timeout is how long a ping or a dial may go unanswered.
 	minReadTimeout = 2 * time.Second
 	maxReadTimeout = 15 * time.Second
+	// A node is suspect once a ping is unanswered for the read timeout divided by suspectDivisor, with
+	// at most maxSuspectPendingBytes of requests ahead of it.
+	suspectDivisor         = 3
+	maxSuspectPendingBytes = 32 << 10
 	// unavailableTimeout is how long a node may refuse requests while it serves none.
 	unavailableTimeout = 2 * time.Second
 	// maxIsolatedCount is how many isolated nodes in a row a client leaves.
@@ -48,6 +54,8 @@ type health struct {
 	hasRead    atomic.Bool
 	hasServed  atomic.Bool
 	hasRefused atomic.Bool
+	// isSuspect lasts until the next byte is received.
+	isSuspect atomic.Bool
 	// uptime is the sum of the checks' intervals, as a time.Duration.
 	uptime atomic.Int64
 }
@@ -75,6 +83,7 @@ type monitoredSocket struct {
 func (s monitoredSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
 	s.health.hasRead.Store(true)
+	s.health.isSuspect.Store(false)
 	return count, err
 }
 
@@ -82,17 +91,21 @@ func (s monitoredSocket) Read(buffer []byte) (int, error) {
 // ticks instead of reading the clock, so that a suspension of this process is not a node failure.
 func (c *connection) monitorHealth(readTimeout time.Duration) {
 	var silentFor, unansweredFor, unavailableFor time.Duration
-	for backoff.Sleep(c.ctx, healthInterval) == nil {
+	for isIdle := false; backoff.Sleep(c.ctx, healthInterval) == nil; {
 		silentFor += healthInterval
 		c.health.uptime.Add(int64(healthInterval))
 		switch {
 		case c.health.hasRead.Swap(false):
-			silentFor, unansweredFor = 0, 0
+			isIdle, silentFor, unansweredFor = unansweredFor > 0, 0, 0
+			c.health.isSuspect.Store(false)
 		case unansweredFor >= readTimeout:
 			c.cancel(errReadTimeout)
 		case unansweredFor > 0:
+			if unansweredFor >= readTimeout/suspectDivisor {
+				c.suspectNode()
+			}
 			unansweredFor += healthInterval
-		case silentFor >= c.getPingDelay():
+		case silentFor >= c.getPingDelay(isIdle):
 			c.sendPing()
 			unansweredFor = healthInterval
 		}
@@ -111,11 +124,20 @@ func (c *connection) sendPing() <-chan *korvelv1.Response {
 	return c.enqueue(&korvelv1.Request{Body: &korvelv1.Request_Ping{Ping: &korvelv1.PingRequest{}}}, callOptions{hasPriority: true})
 }
 
-func (c *connection) getPingDelay() time.Duration {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.pending) > 0 {
+// getPingDelay returns how long the node may be silent. isIdle means that it last sent only a ping's response.
+func (c *connection) getPingDelay(isIdle bool) time.Duration {
+	switch requestCount, _ := c.countPending(); {
+	case requestCount > 0:
 		return busyPingDelay
+	case isIdle:
+		return idlePingDelay
 	}
-	return idlePingDelay
+	return activePingDelay
+}
+
+// suspectNode makes the client look for another node, unless the ping may be behind a long upload.
+func (c *connection) suspectNode() {
+	if _, byteCount := c.countPending(); byteCount <= maxSuspectPendingBytes && !c.health.isSuspect.Swap(true) {
+		sendSignal(c.suspected)
+	}
 }

@@ -87,9 +87,8 @@ func (s *Session) reauthenticate(expected *connection, attemptCount int) {
 	}
 }
 
-// authenticate queues an authentication on conn and handles its response in the background.
-func (s *Session) authenticate(conn *connection, attemptCount int) {
-	request := &korvelv1.Request{SessionId: s.id, Body: &korvelv1.Request_Authenticate{
+func (s *Session) buildAuthentication(conn *connection) *korvelv1.Request {
+	return &korvelv1.Request{SessionId: s.id, Body: &korvelv1.Request_Authenticate{
 		Authenticate: &korvelv1.AuthenticateRequest{
 			User:              s.user,
 			DeviceKey:         s.getPublicKey(),
@@ -97,7 +96,11 @@ func (s *Session) authenticate(conn *connection, attemptCount int) {
 			NotificationsOnly: conn.notificationsOnly,
 		},
 	}}
-	start := time.Now()
+}
+
+// authenticate queues an authentication on conn and handles its response in the background.
+func (s *Session) authenticate(conn *connection, attemptCount int) {
+	request, start := s.buildAuthentication(conn), time.Now()
 	reply := conn.enqueue(request, callOptions{hasPriority: true})
 	go func() {
 		response := conn.waitForResponse(s.ctx, reply)

@@ -20,8 +20,9 @@ import (
 // fakeNode answers send requests with handleSend's code. Error_INTERNAL closes the stream instead.
 type fakeNode struct {
 	korvelv1.UnimplementedDeliveryServer
-	handleSend func(*korvelv1.SendRequest) korvelv1.Error_Code
-	isolation  *korvelv1.Isolation
+	handleSend    func(*korvelv1.SendRequest) korvelv1.Error_Code
+	isolation     *korvelv1.Isolation
+	isUnavailable bool
 }
 
 func (n fakeNode) Exchange(stream korvelv1.Delivery_ExchangeServer) error {
@@ -38,7 +39,9 @@ func (n fakeNode) Exchange(stream korvelv1.Delivery_ExchangeServer) error {
 			if body := request.GetAuthenticate(); body != nil {
 				isAuthenticated = ed25519.Verify(body.DeviceKey, korvelv1.BuildAuthenticationMessage(challenge, "kofi"), body.Signature)
 			}
-			if !isAuthenticated {
+			if n.isUnavailable {
+				code = korvelv1.Error_UNAVAILABLE
+			} else if !isAuthenticated {
 				code = korvelv1.Error_UNAUTHENTICATED
 			} else if request.GetSend() != nil {
 				code = n.handleSend(request.GetSend())
@@ -146,7 +149,7 @@ func TestRevocationTakesPrecedenceOverARetryableRefusal(t *testing.T) {
 }
 
 func TestPriorityRequestsAreSentFirst(t *testing.T) {
-	conn := &connection{pending: map[uint64]chan *korvelv1.Response{}}
+	conn := newConnection(t.Context())
 	for _, hasPriority := range []bool{false, true, false, true} {
 		conn.enqueue(&korvelv1.Request{GroupId: make([]byte, targetFrameBytes/3)}, callOptions{hasPriority: hasPriority})
 	}

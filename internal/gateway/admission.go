@@ -29,7 +29,7 @@ type Limits struct {
 	// MaxSessions bounds the sessions of all connections (500,000).
 	MaxSessions int64 `toml:"max_sessions,omitempty"`
 	// MaxRequestBytes bounds the ordinary requests in flight (256 MiB). Requests with priority may
-	// use as much again.
+	// use as much again, and so may unverified subscriptions.
 	MaxRequestBytes int64 `toml:"max_request_bytes,omitempty"`
 	// MaxHandshakesPerSecond bounds the rate of accepted connections (1,000 for each core).
 	MaxHandshakesPerSecond int64 `toml:"max_handshakes_per_second,omitempty"`
@@ -62,7 +62,10 @@ type admission struct {
 	node     usage
 	groups   [groupBucketCount]usage
 	// Each of these has the budget of one shard.
-	authentications, subscriptions, longPolls usage
+	authentications, longPolls usage
+	// subscriptions has the budget of a node, apart from node. Those of a failed node's devices
+	// therefore wait here without retries, and make no other request wait or fail.
+	subscriptions usage
 
 	admittedCount, refusedCount, retryDelay atomic.Int64
 }
@@ -76,6 +79,13 @@ type permit struct {
 func (a *admission) newPermit(s *session, byteCount int) permit {
 	return permit{cost: int64(byteCount) + requestOverheadBytes, node: &a.node, session: &s.usage}
 }
+
+func (a *admission) newSubscriptionPermit(s *session, groupCount int) permit {
+	return permit{cost: int64(groupCount)*subscriptionBytes + requestOverheadBytes, node: &a.subscriptions, session: &s.subscriptionUsage}
+}
+
+// countBytes returns the cost of all requests in flight.
+func (a *admission) countBytes() int64 { return a.node.Load() + a.subscriptions.Load() }
 
 func (a *admission) getMaxShardBytes() int64 { return a.maxBytes / 4 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -179,7 +180,7 @@ func TestOverloadKeepsSharedQueueShort(t *testing.T) {
 
 func TestWindowRecoversAfterCongestion(t *testing.T) {
 	const maxSize = initialWindowSize
-	w, now := newWindow(otherLatencyTarget, maxSize), readClock()
+	w, now := newWindow(otherLatencyTarget, minWindowSize, maxSize), readClock()
 	groupMask := uint64(1)
 	runIntervals := func(latency time.Duration, activeCount int) int {
 		for range 12 {
@@ -235,58 +236,35 @@ func TestNothingIsShedBelowCapacity(t *testing.T) {
 	}
 }
 
-// A burst that outlasts queueTimeout may have requests shed, but must finish as soon with their retries.
+// Devices that reconnect together fetch 40,000 groups from shards that serve 10,000 a second.
 func TestFetchBurstIsNeitherShedNorQueuedAtShards(t *testing.T) {
-	for _, duration := range []time.Duration{queueTimeout - 2*controlInterval, 4 * time.Second} {
-		runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
-			if shedCount := serveFetchBurst(t, b, g, duration); shedCount > 0 && duration < queueTimeout {
-				t.Errorf("%d requests of a burst of %v were shed", shedCount, duration)
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		var sessions []*testSession
+		for range 50 {
+			sessions = append(sessions, connectClient(t, g).openSession(fmt.Sprint("user", len(sessions))))
+			for len(sessions)%16 != 0 {
+				sessions = append(sessions, sessions[len(sessions)-1].openSession(fmt.Sprint("user", len(sessions))))
 			}
-		})
-	}
-}
-
-// serveFetchBurst makes 800 devices read at once what the shards, at 10,000 a second, serve in duration.
-func serveFetchBurst(t *testing.T, b *backend, g *Gateway, duration time.Duration) (shedCount int) {
-	const step, servedPerStep = 10 * time.Millisecond, 100
-	var sessions []*testSession
-	for range 50 {
-		client := connectClient(t, g)
-		for range 16 {
-			sessions = append(sessions, client.openSession(fmt.Sprint("user", len(sessions))))
 		}
-	}
-	queue, selectGroup := b.holdReplies(servicepb.MethodDeviceRequest), newGroupGenerator()
-	ids := make([]uint64, duration/step*servedPerStep)
-	sendRead := func(index int) {
-		id := selectGroup()
-		ids[index] = sessions[index%len(sessions)].sendRequest(&korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_GetJoin{GetJoin: &korvelv1.GetJoinRequest{}}})
-	}
-	serveFor := func(duration time.Duration) {
-		for range duration / step {
-			if time.Sleep(step); len(queue) > 5000 {
+		queue, selectGroup, ids := b.holdReplies(servicepb.MethodDeviceRequest), newGroupGenerator(), map[*testSession][]uint64{}
+		for _, s := range slices.Repeat(sessions, 50) {
+			id := selectGroup()
+			ids[s] = append(ids[s], s.sendRequest(&korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_GetJoin{GetJoin: &korvelv1.GetJoinRequest{}}}))
+		}
+		for range 450 {
+			if time.Sleep(10 * time.Millisecond); len(queue) > 5000 {
 				t.Fatalf("%d requests are queued at the shards", len(queue))
 			}
-			for range min(servedPerStep, len(queue)) {
+			for range min(100, len(queue)) {
 				(<-queue)()
 			}
 		}
-	}
-	for index := range ids {
-		sendRead(index)
-	}
-	serveFor(duration + 20*step)
-	for index, id := range ids {
-		if refusal := sessions[index%len(sessions)].waitForResponse(id).GetError(); strings.Contains(refusal.GetMessage(), "more requests than it can serve") {
-			shedCount++
-			sendRead(index)
+		for s, requestIDs := range ids {
+			for _, id := range requestIDs {
+				s.expectResponseCode(id, codeSuccess)
+			}
 		}
-	}
-	serveFor(30 * step)
-	for index, id := range ids {
-		sessions[index%len(sessions)].expectResponseCode(id, codeSuccess)
-	}
-	return shedCount
+	})
 }
 
 // fillWindow makes heavy occupy every slot of testGroup's window, and queue as many requests again.

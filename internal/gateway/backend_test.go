@@ -44,9 +44,9 @@ type backend struct {
 }
 
 type modelGroup struct {
-	head, lastRemoval uint64
-	records           []*korvelv1.Record
-	readable          map[string]uint64
+	head, lastAddition, lastRemoval uint64
+	records                         []*korvelv1.Record
+	readable                        map[string]uint64
 }
 
 func newBackend(t testing.TB) *backend {
@@ -84,7 +84,7 @@ func (b *backend) appendRecord(id groupID, body []byte, added, removed []string)
 		group.readable[user], group.lastRemoval = group.head, group.head
 	}
 	for _, user := range added {
-		group.readable[user] = servicepb.UnlimitedSequence
+		group.readable[user], group.lastAddition = servicepb.UnlimitedSequence, group.head
 	}
 	kind := korvelv1.Record_MESSAGE
 	if b.recordCount++; b.recordCount%recordsPerCommit == 0 {
@@ -218,7 +218,7 @@ func (s modelService) getHeads(request *servicepb.HeadsRequest) *servicepb.Heads
 		if group == nil {
 			group = &modelGroup{}
 		}
-		head := &servicepb.GroupHead{HeadSequence: group.head, LastRemovalSequence: group.lastRemoval}
+		head := &servicepb.GroupHead{HeadSequence: group.head, LastAdditionSequence: group.lastAddition, LastRemovalSequence: group.lastRemoval}
 		if known := topic.KnownSequence; s.backend.returnsMissedRecords && known > 0 && known >= group.lastRemoval {
 			head.Records = group.records[known:]
 		}

@@ -10,9 +10,10 @@ import (
 const catchUpFetchBytes = 256 << 10
 
 // deferredGroup holds what the sessions of one connection were not pushed of one group, because the
-// client read slowly or a lease had expired. A single session gets a notification and fetches. For
-// several, the gateway fetches and pushes one copy, so a slow connection never costs more bytes than
-// its pushes would have. See journal/overload.md. The outbox's mutex guards it.
+// client read slowly or a lease had expired. For records that are not among the recent updates, a single
+// session gets a notification and fetches. For several, the gateway fetches and pushes one copy, so a
+// slow connection never costs more bytes than its pushes would have. See journal/overload.md. The
+// outbox's mutex guards it.
 type deferredGroup struct {
 	ranges     map[*session]missedRange
 	isFetching bool
@@ -62,8 +63,24 @@ func (d *deferredGroup) selectFetcher(now time.Duration) (fetcher *session) {
 	return fetcher
 }
 
-// resumeGroup queues the next fetch of d, or else notifies those of its sessions that are servable.
+// waitsForLease reports whether no session of d is servable or ended.
+func (d *deferredGroup) waitsForLease(now time.Duration) bool {
+	for s := range d.ranges {
+		if s.lease.isValid(now) || s.isEnded() {
+			return false
+		}
+	}
+	return true
+}
+
+// resumeGroup pushes the recent updates that the sessions of d lack. It then queues the next fetch of
+// d, or else notifies those of its sessions that are servable.
 func (o *outbox) resumeGroup(id groupID, d *deferredGroup, now time.Duration) {
+	for _, update := range o.connection.gateway.getGroupTable(id[:]).recent.listUpdates(id) {
+		if o.hasSpaceForPush(len(update.encoded)) {
+			o.appendMissedUpdate(d, update, now)
+		}
+	}
 	if d.isFetching = d.selectFetcher(now) != nil; d.isFetching {
 		o.connection.reads.enqueueRead(0, func(finish func(int)) { o.fetchDeferred(id, d, finish) })
 		return
@@ -112,25 +129,26 @@ func (o *outbox) appendFetched(id groupID, d *deferredGroup, fetcher *session, r
 		d.ranges[fetcher] = missedRange{head: missed.head} // the records have expired
 	}
 	for _, record := range records {
-		o.appendMissedRecord(id, d, record, now)
+		o.appendMissedUpdate(d, newGroupUpdate(id, record.Sequence, []*korvelv1.Record{record}), now)
 	}
 	o.resumeGroup(id, d, now)
 	o.startWriter()
 }
 
-// appendMissedRecord queues record for the sessions that lack it next and may be served (P6).
-func (o *outbox) appendMissedRecord(id groupID, d *deferredGroup, record *korvelv1.Record, now time.Duration) {
+// appendMissedUpdate queues update for the sessions that lack it next and may be served (P6).
+func (o *outbox) appendMissedUpdate(d *deferredGroup, update groupUpdate, now time.Duration) {
 	var sessionIDs []byte
 	for s, missed := range d.ranges {
-		if missed.after++; missed.after != record.Sequence || missed.after > missed.last || !s.isServable(now) {
+		if missed.after != update.after || update.head > missed.last || !s.isServable(now) {
 			continue
 		}
+		missed.after = update.head
 		if sessionIDs, d.ranges[s] = appendSessionID(sessionIDs, s), missed; missed.after == missed.head {
 			delete(d.ranges, s)
 		}
 	}
 	if len(sessionIDs) > 0 {
-		o.appendField(fieldGroupUpdates, newGroupUpdate(id, record.Sequence, []*korvelv1.Record{record}).encoded, sessionIDs)
+		o.appendField(fieldGroupUpdates, update.encoded, sessionIDs)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	mathrand "math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/internal/servicepb"
@@ -53,6 +54,8 @@ type connection struct {
 	// sessions belongs to the goroutine that reads frames. An ended session stays until its ID is
 	// closed or reused, so that later requests get its cause.
 	sessions map[uint32]*session
+	// sessionCount excludes the ended sessions.
+	sessionCount atomic.Int32
 	// shedAuthentication is the latest OVERLOADED refusal of an authentication, at shedTime.
 	shedAuthentication *korvelv1.Error
 	shedTime           time.Duration
@@ -244,6 +247,7 @@ func (c *connection) registerSession(s *session, input *korvelv1.AuthenticateReq
 		return g.shedRequest("sessions", fmt.Sprintf("the connection has its maximum of %d sessions", maxSessionsPerConnection))
 	}
 	g.sessionCount.Add(1)
+	c.sessionCount.Add(1)
 	g.sessions.addSession(s)
 	if oldest := s.lease.registerSession(s); oldest != nil {
 		oldest.endAndNotify(g.shedRequest("sessions", "newer sessions of the same device or user replaced this one"))

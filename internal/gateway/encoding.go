@@ -32,6 +32,8 @@ var (
 	fieldRequestID         = findField(&korvelv1.Request{}, "id")
 	fieldSessionID         = findField(&korvelv1.Request{}, "session_id")
 	fieldGroupID           = findField(&korvelv1.Request{}, "group_id")
+	fieldSubscribeGroups   = findField(&korvelv1.SubscribeRequest{}, "groups")
+	fieldMaxRecordBytes    = findField(&korvelv1.SubscribeRequest{}, "max_record_bytes")
 	fieldDeviceRequest     = findField(&servicepb.DeviceRequest{}, "request")
 	fieldPushShardID       = findField(&servicepb.Push{}, "shard_id")
 	fieldCaller            = findField(&servicepb.DeviceRequest{}, "caller")

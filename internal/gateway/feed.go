@@ -14,10 +14,9 @@ import (
 const (
 	// streamPollInterval bounds the time to detect a lost push or a dead leader.
 	streamPollInterval = 500 * time.Millisecond
-	// The batch size bounds the subscriptions, and separately the head comparisons, of one request. It
-	// grows while a full request takes less than batchLatencyTarget, so round trips limit no backlog.
-	batchLatencyTarget         = 300 * time.Millisecond
-	minBatchSize, maxBatchSize = 1024, 8192
+	// maxBatchSize bounds the subscriptions, and separately the head comparisons, of one request. It
+	// does not shrink for a slow shard, whose backlog would then last longer (journal/reconnects.md).
+	maxBatchSize = 4096
 	// A request costs the leader a round of heartbeats, so a busy node collects changes for this many
 	// periods of its pacer.
 	batchPeriodCount = 4
@@ -56,7 +55,6 @@ type feed struct {
 	streamID      uint64 // 0 while no stream is open
 	requestNumber uint64
 	pushCount     uint64
-	batchSize     int
 
 	inboxMutex sync.Mutex
 	inbox      [][]byte // encoded pushes
@@ -104,23 +102,16 @@ func (f *feed) sendBatch(ctx context.Context) {
 	finishBatch := f.table.takeBatch(request)
 	f.mutex.Unlock()
 
-	start := readClock()
 	heads, err := f.callLeader(ctx, request)
 
 	f.mutex.Lock()
-	isFull := len(request.Subscribe.Topics) >= f.batchSize
-	if isFull && readClock()-start < batchLatencyTarget {
-		f.batchSize = min(2*f.batchSize, maxBatchSize)
-	} else {
-		f.batchSize = max(f.batchSize/2, minBatchSize)
-	}
 	if err != nil {
 		f.streamID = 0
 	}
 	finishBatch(heads, err)
 	f.mutex.Unlock()
 	if err == nil {
-		if !isFull {
+		if len(request.Subscribe.Topics) < maxBatchSize {
 			shard.SleepContext(ctx, batchPeriodCount*f.gateway.pacer.GetPeriod())
 		}
 		f.wake.wait(ctx, time.After(streamPollInterval))
@@ -184,16 +175,16 @@ func (f *feed) receivePush(push *servicepb.Push) {
 	f.table.deliverPush(push)
 }
 
-// takeElements removes up to f.batchSize elements from queue, and wakes f if more remain.
+// takeElements removes up to maxBatchSize elements from queue, and wakes f if more remain.
 func takeElements[T any](queue *[]T, f *feed) []T {
 	taken := *queue
-	if len(taken) <= f.batchSize {
+	if len(taken) <= maxBatchSize {
 		*queue = nil
 		return taken
 	}
 	f.wake.notify()
-	*queue = taken[f.batchSize:]
-	return taken[:f.batchSize:f.batchSize]
+	*queue = taken[maxBatchSize:]
+	return taken[:maxBatchSize:maxBatchSize]
 }
 
 // wakeSignal wakes one goroutine. Its capacity is 1.

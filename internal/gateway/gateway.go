@@ -4,7 +4,8 @@
 // Push has two levels. A Publisher on each shard's leader sends an event once to every subscribed
 // gateway. The gateway's feed for that shard encodes it once and queues it on each connection.
 //
-// Locks are taken in the order feed, session, lease, outbox, read queue.
+// Locks are taken in the order feed, session, lease, outbox, read queue. Those of a subscription queue
+// and of the recent updates are taken last.
 package gateway
 
 import (
@@ -44,6 +45,8 @@ type Config struct {
 	IsIsolated func() bool
 	// MaxPushDelay is the time for which a heavily loaded gateway batches the pushes to a connection.
 	MaxPushDelay time.Duration
+	// CoreCount is the number of cores of the node. Zero counts as one.
+	CoreCount int
 }
 
 // Gateway is the device-facing part of a node. It is safe for concurrent use.
@@ -57,6 +60,7 @@ type Gateway struct {
 	layout     shard.Layout
 	buildHello func() *korvelv1.Hello
 	limits     Limits
+	coreCount  int
 	pushDelay  pushDelay
 	flusher    *flusher
 	sessions   sessionRegistry
@@ -90,7 +94,7 @@ type Gateway struct {
 func Start(config Config) *Gateway {
 	g := &Gateway{
 		id: rand.Uint64(), router: config.Router, pacer: config.Pacer, layout: config.Router.Layout(), buildHello: config.BuildHello,
-		limits: config.Limits.WithDefaults(), shardWindows: map[shard.ID]shardWindows{},
+		limits: config.Limits.WithDefaults(), coreCount: max(1, config.CoreCount), shardWindows: map[shard.ID]shardWindows{},
 		sessions: sessionRegistry{sessions: map[sessionKey]*session{}},
 	}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
@@ -106,7 +110,7 @@ func Start(config Config) *Gateway {
 		g.startFeed(&table.feed, id, table)
 	}
 	for _, id := range g.layout.ListShards(shard.KindGroup) {
-		table := newGroupTable()
+		table := newGroupTable(maxRecentBytes / g.layout.CountShards(shard.KindGroup))
 		g.groupTables = append(g.groupTables, table)
 		g.startFeed(&table.feed, id, table)
 	}
@@ -119,9 +123,9 @@ func Start(config Config) *Gateway {
 }
 
 func (g *Gateway) startFeed(f *feed, id shard.ID, table topicTable) {
-	f.gateway, f.id, f.table, f.wake, f.batchSize = g, id, table, make(wakeSignal, 1), minBatchSize
+	f.gateway, f.id, f.table, f.wake = g, id, table, make(wakeSignal, 1)
 	maxSize := max(minWindowSize, int(g.admission.getMaxShardBytes()/requestOverheadBytes))
-	g.shardWindows[id] = shardWindows{newWindow(shortLatencyTarget, maxSize), newWindow(shortLatencyTarget, maxSize), newWindow(otherLatencyTarget, maxSize)}
+	g.shardWindows[id] = newShardWindows(g.coreCount*minSendsPerCore/g.layout.CountShards(shard.KindGroup), maxSize)
 	g.goroutines.Go(func() { f.run(g.ctx) })
 }
 
@@ -197,7 +201,7 @@ func (g *Gateway) ExpireConnections() { g.generation.Swap(newConnectionGeneratio
 // are written or ctx ends.
 func (g *Gateway) Drain(ctx context.Context) {
 	g.isDraining.Store(true)
-	for shard.SleepContext(ctx, 5*time.Millisecond) && (g.admission.node.Load() > 0 || g.outputBytes.Load() > 0) {
+	for shard.SleepContext(ctx, 5*time.Millisecond) && (g.admission.countBytes() > 0 || g.outputBytes.Load() > 0) {
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -29,21 +30,13 @@ type groupTopic struct {
 	subscribers keySet
 }
 
-// groupSubscription is a subscription whose read access is not verified yet.
-type groupSubscription struct {
-	session *session
-	id      groupID
-	cursor  uint64
-	// call is nil when the gateway verifies an existing subscription again.
-	call *subscribeCall
-}
-
 // groupTable holds the subscriptions to the groups of one shard.
 type groupTable struct {
 	feed
 	topics     map[groupID]groupTopic
 	arena      keyArena
-	queued     []groupSubscription
+	recent     recentUpdates
+	queued     subscriptionQueue
 	unverified []groupID
 	// retried subscriptions do not wait behind queued ones again.
 	retried []groupSubscription
@@ -54,15 +47,17 @@ type groupTable struct {
 	sessionBuffer   []*session
 }
 
-func newGroupTable() *groupTable {
-	return &groupTable{topics: map[groupID]groupTopic{}, inFlight: map[groupID]bool{}, earlyEvents: map[groupID][]*servicepb.GroupEvent{}}
+func newGroupTable(recentBytes int) *groupTable {
+	return &groupTable{
+		topics: map[groupID]groupTopic{}, inFlight: map[groupID]bool{}, earlyEvents: map[groupID][]*servicepb.GroupEvent{},
+		recent: recentUpdates{groups: group.NewCache[updateRun](recentBytes)},
+	}
 }
 
 func (t *groupTable) subscribe(subscription groupSubscription) {
-	t.mutex.Lock()
-	t.queued = append(t.queued, subscription)
-	t.mutex.Unlock()
-	t.wake.notify()
+	if t.queued.appendSubscriptions(subscription) {
+		t.wake.notify()
+	}
 }
 
 func (t *groupTable) unsubscribe(s *session, id groupID) {
@@ -92,29 +87,29 @@ func (t *groupTable) listSubscribers(topic *groupTopic) []*session {
 }
 
 func (t *groupTable) isIdle() bool {
-	return len(t.topics)+len(t.queued)+len(t.retried)+len(t.unsubscribeKeys) == 0
+	return len(t.topics)+len(t.retried)+len(t.unsubscribeKeys) == 0 && t.queued.isEmpty()
 }
 
 func (t *groupTable) invalidateTopics() {
 	t.unverified = slices.AppendSeq(make([]groupID, 0, len(t.topics)), maps.Keys(t.topics))
 }
 
-func (t *groupTable) failQueued(err error) {
-	t.queued, t.retried = append(t.queued, t.retried...), nil
-	t.queued = slices.DeleteFunc(t.queued, func(subscription groupSubscription) bool {
+func (t *groupTable) failQueued(error) {
+	subscriptions := slices.DeleteFunc(append(t.queued.takeAll(), t.retried...), func(subscription groupSubscription) bool {
 		return subscription.session.isEnded() && subscription.call == nil
 	})
 	// One unavailable shard must not delay the response. Its subscriptions stay queued.
-	for index := range t.queued {
-		t.queued[index].call.finishGroup()
-		t.queued[index].call = nil
+	for index := range subscriptions {
+		subscriptions[index].call.finishGroup()
+		subscriptions[index].call = nil
 	}
+	t.retried = subscriptions
 }
 
 // takeBatch requests one topic for each head comparison, and then one for each subscription.
 func (t *groupTable) takeBatch(request *servicepb.StreamRequest) func(*servicepb.HeadsResponse, error) {
 	request.UnsubscribeKeys, t.unsubscribeKeys = t.unsubscribeKeys, nil
-	ids, subscriptions := takeElements(&t.unverified, &t.feed), takeElements(&t.queued, &t.feed)
+	ids, subscriptions := takeElements(&t.unverified, &t.feed), t.queued.takeBatch(&t.feed)
 	subscriptions = append(subscriptions, takeElements(&t.retried, &t.feed)...)
 	comparisonCount := len(ids)
 	entries, users := make([]servicepb.Topic, len(ids)+len(subscriptions)), make([]string, len(subscriptions))
@@ -132,7 +127,7 @@ func (t *groupTable) takeBatch(request *servicepb.StreamRequest) func(*servicepb
 	}
 	return func(heads *servicepb.HeadsResponse, err error) {
 		if err != nil {
-			t.queued = append(t.queued, subscriptions...)
+			t.retried = append(t.retried, subscriptions...)
 		} else {
 			t.applyHeads(ids, heads.Groups, subscriptions)
 		}
@@ -187,10 +182,30 @@ func (t *groupTable) addSubscriber(topic *groupTopic, head *servicepb.GroupHead,
 	} else {
 		s.subscriptionCount.Add(-1)
 	}
+	if isMember && subscription.cursor < topic.head {
+		subscription.cursor = t.pushRecentUpdates(subscription, head.LastAdditionSequence, now)
+	}
 	if sequence := min(readable, topic.head); sequence > subscription.cursor {
 		s.connection.outbox.pushGroupUpdate(newGroupUpdate(subscription.id, sequence, nil), []*session{s}, now)
 	}
 	subscription.call.finishGroup()
+}
+
+// pushRecentUpdates pushes what a member has missed, and returns its new cursor. The client chooses the
+// cursor, so only lastAddition shows that a record does not precede the user's join.
+func (t *groupTable) pushRecentUpdates(subscription groupSubscription, lastAddition uint64, now time.Duration) uint64 {
+	s, call, cursor := subscription.session, subscription.call, subscription.cursor
+	if call == nil || lastAddition == 0 || s.notificationsOnly || s.isRefreshing() {
+		return cursor
+	}
+	for _, update := range t.recent.listUpdatesAfter(subscription.id, cursor) {
+		if update.after+1 < lastAddition || call.recordBytes.Add(-int64(len(update.encoded))) < 0 {
+			break
+		}
+		s.connection.outbox.pushGroupUpdate(update, []*session{s}, now)
+		cursor = update.head
+	}
+	return cursor
 }
 
 // skipToHead advances topic over records that were not pushed.
@@ -269,6 +284,9 @@ func (t *groupTable) fanOut(sessions []*session, id groupID, head uint64, record
 	}
 	t.gateway.metrics.deliveries.Add(float64(len(sessions)))
 	update, pushCount := newGroupUpdate(id, head, records), int64(0)
+	if len(sessions) >= minRecentSubscriberCount && len(records) > 0 {
+		t.recent.addUpdate(update)
+	}
 	for ; len(sessions) > 0; pushCount++ {
 		connection, count := sessions[0].connection, 1
 		for count < len(sessions) && sessions[count].connection == connection {

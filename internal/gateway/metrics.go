@@ -57,6 +57,7 @@ func (g *Gateway) ListCollectors() []prometheus.Collector {
 		newGauge("input_bytes", "Partly received large frames.", &g.inputBytes),
 		newGauge("sessions", "Open device sessions.", &g.sessionCount),
 		newGauge("request_bytes", "Cost of the requests in flight.", &g.admission.node),
+		newGauge("subscription_bytes", "Cost of the subscriptions that wait for verification.", &g.admission.subscriptions),
 		newGauge("output_bytes", "Queued output of all connections.", &g.outputBytes),
 	}
 }

@@ -169,7 +169,7 @@ func (o *outbox) appendDeferred(now time.Duration) {
 		}
 	}
 	for id, deferred := range o.deferredGroups {
-		if !deferred.isFetching {
+		if !deferred.isFetching && !deferred.waitsForLease(now) {
 			o.resumeGroup(id, deferred, now)
 		}
 	}

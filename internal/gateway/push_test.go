@@ -94,7 +94,7 @@ func TestRecordsMissedInLeaderChangeArePushed(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 		b.returnsMissedRecords = true
 		var ids []groupID
-		for selectGroup := newGroupGenerator(); len(ids) < 7*minBatchSize; {
+		for selectGroup := newGroupGenerator(); len(ids) < 3*maxBatchSize; {
 			if id := selectGroup(); g.getGroupTable(id[:]) == g.getGroupTable(testGroup[:]) {
 				ids = append(ids, id)
 				b.appendRecord(id, nil, []string{"kofi"}, nil)
@@ -103,9 +103,8 @@ func TestRecordsMissedInLeaderChangeArePushed(t *testing.T) {
 		s := connectClient(t, g).openSession("kofi", ids...)
 		b.appendRecord(ids[0], nil, nil, nil)
 		s.expectPushes(2, 2)
-		time.Sleep(4 * streamPollInterval) // resets the batch size
 		b.interceptReply.Store(new(func(request shard.Request, send func()) {
-			if heads := new(servicepb.HeadsRequest); request.Method == servicepb.MethodGetHeads && heads.UnmarshalVT(request.Payload) == nil && len(heads.Topics) >= minBatchSize {
+			if heads := new(servicepb.HeadsRequest); request.Method == servicepb.MethodGetHeads && heads.UnmarshalVT(request.Payload) == nil && len(heads.Topics) >= maxBatchSize {
 				b.appendRecord(groupID(heads.Topics[0].Key), nil, nil, nil)
 			}
 			time.AfterFunc(time.Millisecond, send)
@@ -195,7 +194,7 @@ func TestDisconnectReleasesAllState(t *testing.T) {
 			}
 			service.mutex.Unlock()
 		}
-		if counters := [...]int64{g.sessionCount.Load(), g.outputBytes.Load(), g.admission.node.Load()}; counters != [3]int64{} {
+		if counters := [...]int64{g.sessionCount.Load(), g.outputBytes.Load(), g.admission.countBytes()}; counters != [3]int64{} {
 			t.Errorf("sessions, output bytes and request bytes are %v, expected zeros", counters)
 		}
 	})

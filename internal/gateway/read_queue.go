@@ -13,7 +13,8 @@ const (
 	initialResponseBytes, minResponseBytes, responseSampleCount = 128 << 10, 2 << 10, 8
 	// A read that takes one to two reservationIntervals, as on an unavailable shard, delays no other.
 	reservationInterval = 500 * time.Millisecond
-	congestedReadCount  = 4
+	// On a congested node, a connection has congestedReadCount reads in flight, or one for each session.
+	congestedReadCount = 4
 	// Above maxQueuedReadBytes for each session, no request is read.
 	maxQueuedReadBytes      = 32 << 10
 	queuedReadOverheadBytes = 256
@@ -98,7 +99,7 @@ func (q *readQueue) reserveOutput() (finish func(responseBytes int)) {
 	}
 	// On a congested node, reads wait here, where they hold none of its budget and need no retry.
 	activeCount, isCongested := q.activeCounts[0]+q.activeCounts[1], g.admission.node.Load() >= g.admission.getMaxShardBytes()/2
-	if isCongested && activeCount >= congestedReadCount || q.outbox.byteCount.Load()+int64(activeCount*q.responseBytes) > limit {
+	if isCongested && activeCount >= max(congestedReadCount, int(q.outbox.connection.sessionCount.Load())) || q.outbox.byteCount.Load()+int64(activeCount*q.responseBytes) > limit {
 		return nil
 	}
 	q.activeCounts[0]++

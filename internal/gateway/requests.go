@@ -4,16 +4,12 @@ import (
 	"bytes"
 	"hash/maphash"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
-
-// subscriptionBytes is the cost of one queued subscription.
-const subscriptionBytes = 96
 
 var errDeviceInactive = korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "the session's device is not an active device of its user: enrol or link it, then authenticate again")
 
@@ -189,65 +185,5 @@ func (c *forwardedCall) respond(response []byte) {
 	connection.outbox.sendResponse(c.id, response)
 	if c.permit.release(); c.finish != nil {
 		c.finish(len(response))
-	}
-}
-
-// subscribeCall is a SubscribeRequest whose groups are being verified.
-type subscribeCall struct {
-	outbox       *outbox
-	id           uint64
-	permit       permit
-	pendingCount atomic.Int32
-}
-
-func (s *session) subscribe(r request) *korvelv1.Error {
-	g := s.connection.gateway
-	if g.admission.subscriptions.Load() >= g.admission.getMaxShardBytes() && !s.isRefreshing() {
-		return g.shedRequest("subscriptions", "the node has too many unverified subscriptions") // saves decoding them
-	}
-	var input korvelv1.SubscribeRequest
-	if refusal := decodeBody(r, &input); refusal != nil {
-		return refusal
-	}
-	for _, cursor := range input.Groups {
-		if refusal := checkGroupID(cursor.GroupId); refusal != nil {
-			return refusal
-		}
-	}
-	groupCount := int32(len(input.Groups))
-	if total := s.subscriptionCount.Load() + groupCount; total > maxSubscriptionsPerSession {
-		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the session would have %d subscriptions, the limit is %d", total, maxSubscriptionsPerSession)
-	}
-	call := &subscribeCall{outbox: &s.connection.outbox, id: r.id, permit: g.admission.newPermit(s, len(input.Groups)*subscriptionBytes)}
-	call.permit.shard = &g.admission.subscriptions
-	if refusal := g.acquirePermit(call.permit, s.isRefreshing()); refusal != nil {
-		return refusal
-	}
-	s.subscriptionCount.Add(groupCount)
-	s.callWhenServable(func(refusal *korvelv1.Error) {
-		if refusal == nil && !s.isActive.Load() {
-			refusal = errDeviceInactive
-		}
-		if refusal != nil {
-			s.subscriptionCount.Add(-groupCount)
-			call.outbox.sendError(call.id, refusal)
-			call.permit.release()
-			return
-		}
-		call.pendingCount.Store(groupCount + 1)
-		for _, cursor := range input.Groups {
-			g.getGroupTable(cursor.GroupId).subscribe(groupSubscription{s, groupID(cursor.GroupId), cursor.Sequence, call})
-		}
-		call.finishGroup()
-	})
-	return nil
-}
-
-// finishGroup responds after the last group, behind the notifications that the call caused.
-func (c *subscribeCall) finishGroup() {
-	if c != nil && c.pendingCount.Add(-1) == 0 {
-		c.outbox.endFrame()
-		c.outbox.sendResponse(c.id, nil)
-		c.permit.release()
 	}
 }

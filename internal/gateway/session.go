@@ -37,6 +37,8 @@ type session struct {
 	usage             usage
 	// priorityUsage is the part of usage whose kinds have priority.
 	priorityUsage usage
+	// subscriptionUsage is not part of usage.
+	subscriptionUsage usage
 
 	mutex   sync.Mutex
 	waiters []func(*korvelv1.Error) // pipelined behind the authentication
@@ -217,6 +219,7 @@ func (s *session) end(cause *korvelv1.Error) bool {
 	s.mutex.Unlock()
 	gateway.inactiveSessions.Remove(s)
 	gateway.sessionCount.Add(-1)
+	s.connection.sessionCount.Add(-1)
 	gateway.sessions.removeSession(s)
 	s.lease.unregisterSession(s)
 	go func() {

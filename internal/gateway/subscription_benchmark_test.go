@@ -25,14 +25,14 @@ func BenchmarkSubscriptions(b *testing.B) {
 	var client *testClient
 	for device, ids := range groupsOfDevice {
 		if device%sessionsPerConnection == 0 {
-			waitUntil(b, "the subscriptions are answered", func() bool { return g.admission.node.Load() == 0 })
+			waitUntil(b, "the subscriptions are answered", func() bool { return g.admission.countBytes() == 0 })
 			client = connectClient(b, g)
 		}
 		s := client.newSession(fmt.Sprint(device))
 		s.sendRequest(s.buildAuthentication())
 		s.sendRequest(buildSubscribe(ids...))
 	}
-	isSubscribed := func() bool { return model.countGroupTopics() == len(groups) && g.admission.node.Load() == 0 }
+	isSubscribed := func() bool { return model.countGroupTopics() == len(groups) && g.admission.countBytes() == 0 }
 	waitUntil(b, "every group is subscribed", isSubscribed)
 	b.ReportMetric((measureLiveBytes()-idleBytes)/float64(*deviceCount*groupsPerDevice), "B/subscription")
 	b.ReportMetric((measureCPUOf(runtime.GC)-idleCollection)*1e3, "ms/collection")

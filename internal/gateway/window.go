@@ -17,6 +17,10 @@ const (
 	// Commits also wait for others of their own group, which is no congestion of the shard.
 	minSlowGroupCount = 3
 	minWindowSize     = 16
+	// minSendsPerCore is the sum of the minimum sizes of a node's send windows, for each core. That is
+	// about 30 ms of work, so fewer cannot shorten a queue of 150 ms. They would only cut the throughput
+	// of a shard that is slow for another reason (journal/reconnects.md).
+	minSendsPerCore = 512
 	// A window exceeds initialWindowSize only as far as its completion rate shows a need.
 	initialWindowSize = 64
 	// fairSharePenalty is how much longer a request above its fair share waits than others.
@@ -30,8 +34,11 @@ const (
 // short whatever the hardware's capacity. Further requests wait in the window, so a burst or a
 // failover is no reason to shed. See journal/overload.md.
 type window struct {
-	latencyTarget time.Duration
-	maxSize       int
+	latencyTarget    time.Duration
+	minSize, maxSize int
+	// waitsWhileServed counts queueTimeout from servedTime. Reads use it: a refused one returns at
+	// once, and their connections limit their number.
+	waitsWhileServed bool
 	// usage includes the requests that wait.
 	usage usage
 
@@ -50,10 +57,22 @@ type window struct {
 	slowGroups uint64
 	// decreaseTime excludes the requests that were dispatched under a larger size.
 	decreaseTime time.Duration
+	// servedTime is when the shard last served a call.
+	servedTime time.Duration
 }
 
 // shardWindows separates messages, reads, and the requests that may need public-key work.
 type shardWindows struct{ send, read, other *window }
+
+func newShardWindows(minSendSize, maxSize int) shardWindows {
+	w := shardWindows{
+		send:  newWindow(shortLatencyTarget, max(minSendSize, minWindowSize), maxSize),
+		read:  newWindow(shortLatencyTarget, minWindowSize, maxSize),
+		other: newWindow(otherLatencyTarget, minWindowSize, maxSize),
+	}
+	w.read.waitsWhileServed = true
+	return w
+}
 
 func (w shardWindows) selectWindow(kind *requestKind) *window {
 	switch {
@@ -65,8 +84,11 @@ func (w shardWindows) selectWindow(kind *requestKind) *window {
 	return w.other
 }
 
-func newWindow(latencyTarget time.Duration, maxSize int) *window {
-	return &window{latencyTarget: latencyTarget, maxSize: maxSize, size: min(initialWindowSize, maxSize), baseLatency: maxBaseLatency}
+func newWindow(latencyTarget time.Duration, minSize, maxSize int) *window {
+	return &window{
+		latencyTarget: latencyTarget, minSize: minSize, maxSize: maxSize,
+		size: min(max(initialWindowSize, minSize), maxSize), baseLatency: maxBaseLatency,
+	}
 }
 
 // submitCall dispatches call as soon as it has a slot.
@@ -93,7 +115,7 @@ func (w *window) releaseSlot(dispatchTime, now time.Duration, isServed bool, gro
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if isServed {
-		w.baseLatency = min(w.baseLatency, now-dispatchTime)
+		w.baseLatency, w.servedTime = min(w.baseLatency, now-dispatchTime), now
 	}
 	// A commit that adds a member takes twice the round trips of the fastest request.
 	switch delay := now - dispatchTime - 2*w.baseLatency; {
@@ -143,6 +165,9 @@ func (w *window) takeCall() (call *forwardedCall) {
 func (w *window) takeExpiredCalls(now time.Duration) (expired []*forwardedCall) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.waitsWhileServed && now-w.servedTime < queueTimeout {
+		return nil
+	}
 	for index, queue := range w.queues {
 		for len(queue) > 0 && now-queue[0].arrivalTime >= queueTimeout {
 			expired = append(expired, queue[0])
@@ -169,7 +194,7 @@ func (w *window) adjustSize(now time.Duration) {
 	}
 	w.completionRate = max(float64(w.completionCount), w.completionRate*(1-smoothingFactor))
 	neededSize := int(2 * w.completionRate * float64(w.latencyTarget+2*w.baseLatency) / float64(controlInterval))
-	w.size = min(max(w.size, minWindowSize), max(neededSize, initialWindowSize), w.maxSize)
+	w.size = min(max(min(w.size, max(neededSize, initialWindowSize)), w.minSize), w.maxSize)
 	w.fastCount, w.mediumCount, w.slowCount, w.completionCount = 0, 0, 0, 0
 	w.baseLatency = min(w.baseLatency+baseLatencyDrift, maxBaseLatency)
 	w.startDispatcher()

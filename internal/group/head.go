@@ -66,7 +66,8 @@ func (m *Machine) StartHeadQuery(q *HeadQuery) {
 
 // fillHead reports whether all users are known to be members. It skips the others.
 func (g *groupState) fillHead(head *servicepb.GroupHead, users []string) (isComplete bool) {
-	head.HeadSequence, head.LastRemovalSequence, isComplete = g.head, g.LastRemovalSequence, true
+	head.HeadSequence, isComplete = g.head, true
+	head.LastAdditionSequence, head.LastRemovalSequence = g.LastAdditionSequence, g.LastRemovalSequence
 	for index, user := range users {
 		if head.ReadableSequences[index] = servicepb.UnlimitedSequence; !g.hasSender([]byte(user)) {
 			head.ReadableSequences[index], isComplete = 0, false

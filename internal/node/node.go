@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -185,7 +186,7 @@ func (n *node) buildFactories(accounts accountservice.Config, groups groupservic
 func (n *node) startServers(listener net.Listener) error {
 	n.gateway = gateway.Start(gateway.Config{
 		Router: n.member.Router(), Pacer: n.member.Pacer(), IsIsolated: n.member.IsIsolated,
-		BuildHello: n.secrets.buildHello, Limits: n.config.Limits,
+		BuildHello: n.secrets.buildHello, Limits: n.config.Limits, CoreCount: runtime.GOMAXPROCS(0),
 		MaxPushDelay: cmp.Or(n.config.Service.MaxPushDelay.Duration, defaultMaxPushDelay),
 	})
 	n.gateway.ServePresence()

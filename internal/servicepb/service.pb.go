@@ -1095,9 +1095,11 @@ type GroupHead struct {
 	// member, that of the removal for a former member, otherwise zero.
 	ReadableSequences []uint64 `protobuf:"varint,3,rep,packed,name=readable_sequences,json=readableSequences,proto3" json:"readable_sequences,omitempty"`
 	// Either none or all of the records after Topic.known_sequence.
-	Records       []*v1.Record `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Records []*v1.Record `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	// Every member may read from this sequence on. Zero if that is unknown.
+	LastAdditionSequence uint64 `protobuf:"varint,5,opt,name=last_addition_sequence,json=lastAdditionSequence,proto3" json:"last_addition_sequence,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GroupHead) Reset() {
@@ -1156,6 +1158,13 @@ func (x *GroupHead) GetRecords() []*v1.Record {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *GroupHead) GetLastAdditionSequence() uint64 {
+	if x != nil {
+		return x.LastAdditionSequence
+	}
+	return 0
 }
 
 type RenewalRequest struct {
@@ -1635,12 +1644,13 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x06topics\x18\x01 \x03(\v2\x15.korvel.service.TopicR\x06topics\"x\n" +
 	"\rHeadsResponse\x121\n" +
 	"\x06groups\x18\x01 \x03(\v2\x19.korvel.service.GroupHeadR\x06groups\x124\n" +
-	"\baccounts\x18\x02 \x03(\v2\x18.korvel.v1.AccountUpdateR\baccounts\"\xc0\x01\n" +
+	"\baccounts\x18\x02 \x03(\v2\x18.korvel.v1.AccountUpdateR\baccounts\"\xf6\x01\n" +
 	"\tGroupHead\x12#\n" +
 	"\rhead_sequence\x18\x01 \x01(\x04R\fheadSequence\x122\n" +
 	"\x15last_removal_sequence\x18\x02 \x01(\x04R\x13lastRemovalSequence\x12-\n" +
 	"\x12readable_sequences\x18\x03 \x03(\x04R\x11readableSequences\x12+\n" +
-	"\arecords\x18\x04 \x03(\v2\x11.korvel.v1.RecordR\arecords\"+\n" +
+	"\arecords\x18\x04 \x03(\v2\x11.korvel.v1.RecordR\arecords\x124\n" +
+	"\x16last_addition_sequence\x18\x05 \x01(\x04R\x14lastAdditionSequence\"+\n" +
 	"\x0eRenewalRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\"\a\n" +
 	"\x05Empty\"\xea\x01\n" +

@@ -487,6 +487,7 @@ func (m *GroupHead) CloneVT() *GroupHead {
 	r := new(GroupHead)
 	r.HeadSequence = m.HeadSequence
 	r.LastRemovalSequence = m.LastRemovalSequence
+	r.LastAdditionSequence = m.LastAdditionSequence
 	if rhs := m.ReadableSequences; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1766,6 +1767,11 @@ func (m *GroupHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastAdditionSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastAdditionSequence))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Records) > 0 {
 		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Records[iNdEx]).(interface {
@@ -2635,6 +2641,9 @@ func (m *GroupHead) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LastAdditionSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastAdditionSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5310,6 +5319,25 @@ func (m *GroupHead) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastAdditionSequence", wireType)
+			}
+			m.LastAdditionSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastAdditionSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

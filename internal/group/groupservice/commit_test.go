@@ -184,7 +184,7 @@ func TestReadsAreLimitedToMemberships(t *testing.T) {
 		}
 		topics := []*servicepb.Topic{{Key: f.id[:], Users: []string{owner.User, guest.User, "outsider"}}}
 		heads, _ := servicepb.GetHeads.Call(f.Context(), f.cluster.Router(2), groupShard, &servicepb.HeadsRequest{Topics: topics})
-		if expected := (&servicepb.GroupHead{HeadSequence: 4, LastRemovalSequence: 3, ReadableSequences: []uint64{servicepb.UnlimitedSequence, 3, 0}}); !proto.Equal(heads.Groups[0], expected) {
+		if expected := (&servicepb.GroupHead{HeadSequence: 4, LastAdditionSequence: 2, LastRemovalSequence: 3, ReadableSequences: []uint64{servicepb.UnlimitedSequence, 3, 0}}); !proto.Equal(heads.Groups[0], expected) {
 			f.Fatalf("heads are %v, expected %v", heads, expected)
 		}
 		f.addMembers(owner, guest)

@@ -351,10 +351,13 @@ func (x *GroupCursor) GetSequence() uint64 {
 // SubscribeRequest adds groups to the session's subscriptions. A GroupUpdate follows for each
 // group whose head is past the cursor. Groups that the user may not read are ignored.
 type SubscribeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Groups        []*GroupCursor         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Groups []*GroupCursor         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// How many bytes of the records after the cursors the node may push, if it has them in memory.
+	// The other groups get notifications.
+	MaxRecordBytes uint32 `protobuf:"varint,2,opt,name=max_record_bytes,json=maxRecordBytes,proto3" json:"max_record_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -392,6 +395,13 @@ func (x *SubscribeRequest) GetGroups() []*GroupCursor {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *SubscribeRequest) GetMaxRecordBytes() uint32 {
+	if x != nil {
+		return x.MaxRecordBytes
+	}
+	return 0
 }
 
 type CreateGroupRequest struct {
@@ -1615,9 +1625,10 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"sessionIds\"D\n" +
 	"\vGroupCursor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"B\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"l\n" +
 	"\x10SubscribeRequest\x12.\n" +
-	"\x06groups\x18\x01 \x03(\v2\x16.korvel.v1.GroupCursorR\x06groups\"G\n" +
+	"\x06groups\x18\x01 \x03(\v2\x16.korvel.v1.GroupCursorR\x06groups\x12(\n" +
+	"\x10max_record_bytes\x18\x02 \x01(\rR\x0emaxRecordBytes\"G\n" +
 	"\x12CreateGroupRequest\x12\x1d\n" +
 	"\n" +
 	"group_info\x18\x01 \x01(\fR\tgroupInfo\x12\x12\n" +

@@ -119,6 +119,7 @@ func (m *SubscribeRequest) CloneVT() *SubscribeRequest {
 		return (*SubscribeRequest)(nil)
 	}
 	r := new(SubscribeRequest)
+	r.MaxRecordBytes = m.MaxRecordBytes
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupCursor, len(rhs))
 		for k, v := range rhs {
@@ -818,6 +819,11 @@ func (m *SubscribeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxRecordBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRecordBytes))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Groups) > 0 {
 		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
@@ -1961,6 +1967,9 @@ func (m *SubscribeRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MaxRecordBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRecordBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2979,6 +2988,25 @@ func (m *SubscribeRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRecordBytes", wireType)
+			}
+			m.MaxRecordBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRecordBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

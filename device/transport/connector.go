@@ -1,0 +1,172 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/device/internal/backoff"
+)
+
+const (
+	defaultRebalancePeriod = 2 * time.Minute
+	// A client stays on another node for at least this fraction of the rebalance period.
+	minRebalanceDivisor = 8
+)
+
+var errConnectionUnused = errors.New("the client uses another connection")
+
+// connector chooses the node of a Client. One goroutine uses it.
+type connector struct {
+	client  *Client
+	nodes   *dialer
+	readers sync.WaitGroup
+
+	readTimeout                 time.Duration
+	minUnavailableUptime        time.Duration
+	failureCount, isolatedCount int
+	congestionEnd               time.Time
+}
+
+func newConnector(client *Client) *connector {
+	return &connector{client: client, nodes: newDialer(client.config), readTimeout: minReadTimeout}
+}
+
+// maintainConnection runs until the Client is closed.
+func (c *connector) maintainConnection() {
+	defer close(c.client.stopped)
+	defer c.readers.Wait()
+	for ; c.client.ctx.Err() == nil; c.client.waitForSession() {
+		conn := c.newConnection()
+		if c.openConnection(conn, c.nodes) {
+			conn = c.useConnection(conn)
+		}
+		c.recordFailure(conn)
+		c.client.setConnection(nil, fmt.Errorf("node %s: %w", conn.address, context.Cause(conn.ctx)))
+		if c.failureCount >= len(c.nodes.addresses) {
+			waitBeforeRetry(c.client.ctx, nil, c.failureCount/len(c.nodes.addresses))
+		}
+	}
+}
+
+func (c *connector) newConnection() *connection {
+	conn := newConnection(c.client.ctx)
+	conn.minIsolatedUptime = computeMinIsolatedUptime(c.isolatedCount, len(c.nodes.addresses))
+	conn.minUnavailableUptime = c.minUnavailableUptime
+	conn.notificationsOnly = time.Now().Before(c.congestionEnd)
+	return conn
+}
+
+// openConnection connects conn to the next of nodes and starts serving it. If it returns false, conn has ended.
+func (c *connector) openConnection(conn *connection, nodes *dialer) bool {
+	readTimeout := c.readTimeout
+	if conn.open(c.client.config, nodes, readTimeout) != nil {
+		return false
+	}
+	c.readers.Go(func() { conn.run(c.client, readTimeout) })
+	return true
+}
+
+// useConnection publishes conn and then each successor. It returns the one that ended without a successor.
+func (c *connector) useConnection(conn *connection) *connection {
+	for {
+		c.client.setConnection(conn, nil)
+		successor := c.waitForSuccessor(conn)
+		if successor == nil {
+			return conn
+		}
+		conn = successor
+	}
+}
+
+// waitForSuccessor returns an open connection that is to replace conn, or nil once conn has ended.
+func (c *connector) waitForSuccessor(conn *connection) (successor *connection) {
+	for rebalance := c.scheduleRebalance(conn); successor == nil; {
+		select {
+		case <-conn.ctx.Done():
+			return nil
+		case <-conn.suspected:
+			successor = c.replaceSilentNode(conn)
+		case <-rebalance:
+			successor, rebalance = c.returnToPreferredNode(conn), c.scheduleRebalance(conn)
+		}
+	}
+	return successor
+}
+
+// replaceSilentNode ends conn before its read timeout if another node completes a handshake while
+// conn stays silent, which shows that the client's own link is not the cause.
+func (c *connector) replaceSilentNode(conn *connection) *connection {
+	if len(c.nodes.addresses) == 1 || !conn.health.isSuspect.Load() {
+		return nil
+	}
+	successor := c.newConnection()
+	if !c.openConnection(successor, c.nodes) || !conn.health.isSuspect.Load() && conn.ctx.Err() == nil {
+		successor.cancel(errConnectionUnused)
+		c.nodes.skipAddress(conn.address)
+		return nil
+	}
+	conn.cancel(errReadTimeout)
+	c.recordFailure(conn)
+	return successor
+}
+
+// scheduleRebalance returns nil if conn is to the preferred node.
+func (c *connector) scheduleRebalance(conn *connection) <-chan time.Time {
+	if conn.address == c.nodes.preferredAddress {
+		return nil
+	}
+	period := c.client.config.RebalancePeriod
+	if period <= 0 {
+		period = defaultRebalancePeriod
+	}
+	return time.After(period - backoff.DrawJitter(period-period/minRebalanceDivisor))
+}
+
+// returnToPreferredNode returns nil, and leaves conn as it is, unless the preferred node
+// authenticates a session, for which it needs a lease and a shard's leader.
+func (c *connector) returnToPreferredNode(conn *connection) *connection {
+	session := c.client.getAnySession()
+	if session == nil {
+		return nil
+	}
+	successor := c.newConnection()
+	ctx, cancel := context.WithTimeout(conn.ctx, 2*c.readTimeout)
+	defer cancel()
+	keepSuccessor := context.AfterFunc(ctx, func() { successor.cancel(errConnectionUnused) })
+	if !c.openConnection(successor, c.nodes.selectPreferredNode()) {
+		return nil
+	}
+	if _, refusal := session.transmit(ctx, successor, session.buildAuthentication(successor)); refusal != nil || !keepSuccessor() {
+		return nil
+	}
+	c.nodes.skipAddress(successor.address)
+	go conn.closeWhenAnswered()
+	return successor
+}
+
+// recordFailure adapts the timeouts of the next connection to the cause for which conn ended.
+func (c *connector) recordFailure(conn *connection) {
+	uptime := time.Duration(conn.health.uptime.Load())
+	if uptime >= time.Second {
+		c.failureCount, c.isolatedCount = 0, 0
+	}
+	if uptime > 2*maxReadTimeout {
+		c.readTimeout, c.minUnavailableUptime = minReadTimeout, 0
+	}
+	c.failureCount++
+	switch err := context.Cause(conn.ctx); {
+	case errors.Is(err, errReadTimeout):
+		// The cause may be a slow link instead of a failed node.
+		c.readTimeout = min(c.readTimeout*3/2, maxReadTimeout)
+	case errors.Is(err, errNodeIsolated):
+		c.isolatedCount++
+	case errors.Is(err, errNodeUnavailable):
+		// If every node refuses, reconnecting only adds to their load.
+		c.minUnavailableUptime = min(2*(c.minUnavailableUptime+unavailableTimeout), maxReadTimeout)
+	case errors.Is(err, errPushCongestion):
+		c.congestionEnd = time.Now().Add(congestionDuration)
+	}
+}

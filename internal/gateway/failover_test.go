@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// subscribeAfter subscribes to testGroup as a device does after a change of node.
+func (s *testSession) subscribeAfter(cursor uint64, maxRecordBytes uint32) *testSession {
+	request := buildSubscribe(testGroup)
+	request.GetSubscribe().Groups[0].Sequence, request.GetSubscribe().MaxRecordBytes = cursor, maxRecordBytes
+	s.expectCode(request, codeSuccess)
+	return s
+}
+
+// With a third of the replicas lost, each write waits for the slower of the other two. The rate for
+// each core is that of a remaining node of workloads/peak.toml.
+func TestSlowReplicaDoesNotReduceMessageThroughput(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		sessions, selectGroup, start := openSessions(t, g, 40), newGroupGenerator(), time.Now()
+		b.interceptReply.Store(new(func(_ shard.Request, send func()) {
+			if time.Since(start) < 2*time.Second {
+				time.AfterFunc(30*time.Millisecond, send)
+			} else {
+				time.AfterFunc(700*time.Millisecond, send)
+			}
+		}))
+		var ids []uint64
+		for ; time.Since(start) < 22*time.Second; time.Sleep(100 * time.Millisecond) {
+			for _, s := range sessions {
+				ids = append(ids, s.sendRequest(buildSend(selectGroup(), 1)))
+			}
+		}
+		for _, id := range ids {
+			sessions[0].expectResponseCode(id, codeSuccess)
+		}
+	})
+}
+
+// The limit and the number of devices are a sixteenth of those of a node of workloads/peak.toml.
+func TestSubscriptionBacklogIsNotShedAndDelaysNoOtherRequest(t *testing.T) {
+	runWithGateway(t, Limits{MaxRequestBytes: Limits{}.WithDefaults().MaxRequestBytes / 16}, func(t *testing.T, b *backend, g *Gateway) {
+		sessions, resident, selectGroup := openSessions(t, g, 11000/16), connectClient(t, g).openSession("kofi"), newGroupGenerator()
+		for _, table := range g.groupTables {
+			table.mutex.Lock() // as during a long batch
+		}
+		var ids []uint64
+		for _, s := range sessions {
+			groups := make([]groupID, groupsPerDevice)
+			for index := range groups {
+				groups[index] = selectGroup()
+			}
+			ids = append(ids, s.sendRequest(buildSubscribe(groups...)))
+		}
+		released := make(chan struct{})
+		b.interceptReply.Store(new(func(_ shard.Request, send func()) { go func() { <-released; send() }() }))
+		for _, table := range g.groupTables {
+			table.mutex.Unlock()
+		}
+		const readCount = 3 * congestedReadCount
+		for range readCount {
+			ids = append(ids, sessions[0].sendRequest(buildSend(testGroup, 1)))
+			resident.sendRequest(&korvelv1.Request{GroupId: testGroup[:], Body: &korvelv1.Request_GetJoin{GetJoin: &korvelv1.GetJoinRequest{}}})
+		}
+		if synctest.Wait(); len(b.listServed()) != 2*readCount {
+			t.Errorf("%d requests passed the subscriptions, expected %d", len(b.listServed()), 2*readCount)
+		}
+		close(released)
+		for _, id := range ids {
+			sessions[0].expectResponseCode(id, codeSuccess)
+		}
+	})
+}
+
+func TestArrivingMemberIsPushedRecentRecords(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		const recordBytes, unlimitedBytes = 1000, 1 << 20
+		b.appendRecord(testGroup, nil, []string{"kofi", "removed"}, nil)
+		client := connectClient(t, g)
+		for range minRecentSubscriberCount {
+			client.openSession("kofi", testGroup)
+		}
+		b.appendRecord(testGroup, nil, nil, nil)
+		joinSequence := b.appendRecord(testGroup, make([]byte, recordBytes), []string{"added"}, nil)
+		b.appendRecord(testGroup, make([]byte, recordBytes), nil, []string{"removed"})
+		b.appendRecord(testGroup, make([]byte, recordBytes), nil, nil)
+		synctest.Wait()
+		client.openSession("added").subscribeAfter(joinSequence-1, unlimitedBytes).expectPushes(5, 3, 4, 5)
+		client.openSession("added").subscribeAfter(joinSequence-2, unlimitedBytes).expectPushes(5)
+		client.openSession("removed").subscribeAfter(joinSequence, unlimitedBytes).expectPushes(4)
+		client.openSession("outsider").subscribeAfter(joinSequence, unlimitedBytes).expectPushes(0)
+		client.openSession("kofi").subscribeAfter(joinSequence, recordBytes*3/2).expectPushes(5, 4)
+		client.openSession("kofi").subscribeAfter(joinSequence, 0).expectPushes(5)
+	})
+}
+
+// P6
+func TestRecordsOfLapsedLeaseArePushedExceptToRevokedDevice(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		b.leaseTerm = time.Second
+		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
+		phone, stolen := connectClient(t, g).openSession("kofi", testGroup), connectClient(t, g).openSession("kofi", testGroup)
+		grants := b.holdReplies(servicepb.MethodRenewLease)
+		time.Sleep(2 * b.leaseTerm)
+		b.revokeDevice(stolen.user, stolen.getPublicKey())
+		b.appendRecord(testGroup, nil, nil, nil)
+		b.appendRecord(testGroup, nil, nil, nil)
+		phone.expectPushes(1)
+		b.interceptReply.Store(nil)
+		(<-grants)()
+		phone.expectPushes(3, 2, 3)
+		stolen.expectPushes(1)
+	})
+}
+
+func TestRecentUpdatesAreConsecutiveAndBounded(t *testing.T) {
+	const limitBytes, recordBytes = 1 << 20, 4 << 10
+	recent := &newGroupTable(limitBytes).recent
+	addRecord := func(id groupID, sequence uint64, byteCount int) {
+		recent.addUpdate(newGroupUpdate(id, sequence, []*korvelv1.Record{{Sequence: sequence, Body: make([]byte, byteCount)}}))
+	}
+	for sequence := range uint64(100) {
+		addRecord(testGroup, sequence+1, recordBytes)
+	}
+	if count := len(recent.listUpdates(testGroup)); count*recordBytes > maxRecentBytesPerGroup || len(recent.listUpdatesAfter(testGroup, 97)) != 3 {
+		t.Errorf("the group has %d updates, expected the latest within %d bytes", count, maxRecentBytesPerGroup)
+	}
+	if addRecord(testGroup, 102, recordBytes); recent.listUpdatesAfter(testGroup, 99) != nil {
+		t.Error("updates before a missing record were kept")
+	}
+	if addRecord(testGroup, 103, maxRecentBytesPerGroup); len(recent.listUpdates(testGroup)) > 0 {
+		t.Error("an update above the limit of a group was kept")
+	}
+	for index := range limitBytes / recordBytes {
+		addRecord(buildGroupID(index), 1, recordBytes)
+	}
+	if len(recent.listUpdates(buildGroupID(0))) > 0 {
+		t.Errorf("the updates exceed %d bytes", limitBytes)
+	}
+}
