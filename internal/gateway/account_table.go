@@ -67,8 +67,8 @@ func (t *accountTable) takeBatch(request *servicepb.StreamRequest) func(*service
 			users = append(users, s.user)
 		}
 	}
+	request.Subscribe = &servicepb.HeadsRequest{Users: users}
 	for _, user := range users {
-		request.Subscribe.Topics = append(request.Subscribe.Topics, &servicepb.Topic{Key: []byte(user)})
 		if len(t.topics[user]) == 0 {
 			t.unsubscribeKeys = append(t.unsubscribeKeys, []byte(user))
 		}

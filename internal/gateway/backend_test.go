@@ -208,24 +208,23 @@ func (b *backend) renewLease(request *servicepb.LeaseRequest) *servicepb.LeaseGr
 }
 
 func (s modelService) getHeads(request *servicepb.HeadsRequest) *servicepb.HeadsResponse {
-	response := &servicepb.HeadsResponse{}
-	for _, topic := range request.Topics {
-		if s.id.Kind() == shard.KindAccount {
-			response.Accounts = append(response.Accounts, &korvelv1.AccountUpdate{HeadSequence: 1})
+	if s.id.Kind() == shard.KindAccount {
+		return &servicepb.HeadsResponse{Accounts: slices.Repeat([]*korvelv1.AccountUpdate{{HeadSequence: 1}}, len(request.Users))}
+	}
+	topics, _ := request.ListGroupTopics()
+	heads := make([]servicepb.GroupHead, len(topics))
+	for index, topic := range topics {
+		group := s.backend.groups[topic.ID]
+		if group == nil {
 			continue
 		}
-		group := s.backend.groups[groupID(topic.Key)]
-		if group == nil {
-			group = &modelGroup{}
+		heads[index] = servicepb.GroupHead{
+			HeadSequence: group.head, ReadableSequence: group.readable[topic.User],
+			LastAdditionSequence: group.lastAddition, LastRemovalSequence: group.lastRemoval,
 		}
-		head := &servicepb.GroupHead{HeadSequence: group.head, LastAdditionSequence: group.lastAddition, LastRemovalSequence: group.lastRemoval}
 		if known := topic.KnownSequence; s.backend.returnsMissedRecords && known > 0 && known >= group.lastRemoval {
-			head.Records = group.records[known:]
+			heads[index].Records = group.records[known:]
 		}
-		for _, user := range topic.Users {
-			head.ReadableSequences = append(head.ReadableSequences, group.readable[user])
-		}
-		response.Groups = append(response.Groups, head)
 	}
-	return response
+	return servicepb.NewGroupHeadsResponse(heads)
 }

@@ -95,10 +95,7 @@ func (f *feed) openStream(ctx context.Context) {
 func (f *feed) sendBatch(ctx context.Context) {
 	f.mutex.Lock()
 	f.requestNumber++
-	request := &servicepb.StreamRequest{
-		StreamId: f.streamID, RequestNumber: f.requestNumber, ReceivedPushCount: f.pushCount,
-		Subscribe: &servicepb.HeadsRequest{},
-	}
+	request := &servicepb.StreamRequest{StreamId: f.streamID, RequestNumber: f.requestNumber, ReceivedPushCount: f.pushCount}
 	finishBatch := f.table.takeBatch(request)
 	f.mutex.Unlock()
 
@@ -111,7 +108,7 @@ func (f *feed) sendBatch(ctx context.Context) {
 	finishBatch(heads, err)
 	f.mutex.Unlock()
 	if err == nil {
-		if len(request.Subscribe.Topics) < maxBatchSize {
+		if request.Subscribe.CountTopics() < maxBatchSize {
 			shard.SleepContext(ctx, batchPeriodCount*f.gateway.pacer.GetPeriod())
 		}
 		f.wake.wait(ctx, time.After(streamPollInterval))

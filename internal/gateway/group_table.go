@@ -111,35 +111,45 @@ func (t *groupTable) takeBatch(request *servicepb.StreamRequest) func(*servicepb
 	request.UnsubscribeKeys, t.unsubscribeKeys = t.unsubscribeKeys, nil
 	ids, subscriptions := takeElements(&t.unverified, &t.feed), t.queued.takeBatch(&t.feed)
 	subscriptions = append(subscriptions, takeElements(&t.retried, &t.feed)...)
-	comparisonCount := len(ids)
-	entries, users := make([]servicepb.Topic, len(ids)+len(subscriptions)), make([]string, len(subscriptions))
-	for index, subscription := range subscriptions {
-		ids, users[index] = append(ids, subscription.id), subscription.session.user
-		entries[comparisonCount+index].Users = users[index : index+1]
+	requested := make([]servicepb.GroupTopic, 0, len(ids)+len(subscriptions))
+	for _, id := range ids {
+		requested = append(requested, t.requestTopic(id, ""))
 	}
-	for index, id := range ids {
-		// A head may overtake pushes. Its records then save every subscriber a fetch.
-		if entries[index].Key = ids[index][:]; !t.inFlight[id] {
-			topic := t.topics[id]
-			t.topics[id], t.inFlight[id], entries[index].KnownSequence = topic, true, topic.head
+	for _, subscription := range subscriptions {
+		requested = append(requested, t.requestTopic(subscription.id, subscription.session.user))
+	}
+	request.Subscribe = servicepb.NewGroupHeadsRequest(requested)
+	return func(response *servicepb.HeadsResponse, err error) {
+		var heads []servicepb.GroupHead
+		if err == nil {
+			heads, err = response.ListGroupHeads(len(requested))
 		}
-		request.Subscribe.Topics = append(request.Subscribe.Topics, &entries[index])
-	}
-	return func(heads *servicepb.HeadsResponse, err error) {
 		if err != nil {
-			t.retried = append(t.retried, subscriptions...)
+			t.streamID, t.retried = 0, append(t.retried, subscriptions...)
 		} else {
-			t.applyHeads(ids, heads.Groups, subscriptions)
+			t.applyHeads(requested, heads, subscriptions)
 		}
 		t.releaseTopics()
 	}
 }
 
+// requestTopic keeps the topic of id until releaseTopics.
+func (t *groupTable) requestTopic(id groupID, user string) servicepb.GroupTopic {
+	if t.inFlight[id] {
+		return servicepb.GroupTopic{ID: id, User: user}
+	}
+	topic := t.topics[id]
+	t.topics[id], t.inFlight[id] = topic, true
+	// A head may overtake pushes. Its records then save every subscriber a fetch.
+	return servicepb.GroupTopic{ID: id, User: user, KnownSequence: topic.head}
+}
+
 // applyHeads verifies subscriptions with the last elements of heads.
-func (t *groupTable) applyHeads(ids []groupID, heads []*servicepb.GroupHead, subscriptions []groupSubscription) {
-	now, comparisonCount := readClock(), len(ids)-len(subscriptions)
-	for index, id := range ids {
-		topic, head := t.topics[id], heads[index]
+func (t *groupTable) applyHeads(requested []servicepb.GroupTopic, heads []servicepb.GroupHead, subscriptions []groupSubscription) {
+	now, comparisonCount := readClock(), len(heads)-len(subscriptions)
+	for index := range heads {
+		id := requested[index].ID
+		topic, head := t.topics[id], &heads[index]
 		if index >= comparisonCount && topic.subscribers.count > 0 && min(head.LastRemovalSequence, head.HeadSequence) > topic.head {
 			// head overtook the push of a removal. Skipping it would verify every subscriber again.
 			t.retried = append(t.retried, subscriptions[index-comparisonCount])
@@ -171,7 +181,7 @@ func (t *groupTable) releaseTopics() {
 
 // addSubscriber adds subscription if head permits it.
 func (t *groupTable) addSubscriber(topic *groupTopic, head *servicepb.GroupHead, subscription groupSubscription, now time.Duration) {
-	readable, s := head.ReadableSequences[0], subscription.session
+	readable, s := head.ReadableSequence, subscription.session
 	isMember := readable == servicepb.UnlimitedSequence
 	if isMember && topic.lastRemoval > head.HeadSequence {
 		t.requeue(subscription) // a removal overtook head

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -133,7 +134,7 @@ func (s *publishingService) serveChunkedRequest(request shard.Request) {
 func (s *publishingService) serveStreamRequest(request shard.Request) {
 	go updateStream.Serve(request, func(input *servicepb.StreamRequest, reply func(*servicepb.StreamResponse, error)) {
 		isOpen := s.applyStreamRequest(request.Context, request.From, input)
-		if !isOpen || len(input.Subscribe.GetTopics()) == 0 {
+		if !isOpen || input.Subscribe.CountTopics() == 0 {
 			reply(&servicepb.StreamResponse{IsClosed: !isOpen}, nil)
 			return
 		}
@@ -166,13 +167,23 @@ func (s *publishingService) applyStreamRequest(leadership context.Context, node 
 	for _, key := range request.UnsubscribeKeys {
 		s.topics.unsubscribe(s.convertKey(key), stream)
 	}
-	for _, topic := range request.Subscribe.GetTopics() {
-		s.topics.subscribe(s.convertKey(topic.Key), stream)
-	}
+	s.subscribeStream(stream, request.Subscribe)
 	if request.ReceivedPushCount != stream.pushCount {
 		s.sendNextPush(stream, &servicepb.Push{}) // exposes the loss of the latest push
 	}
 	return true
+}
+
+func (s *publishingService) subscribeStream(stream *pushStream, request *servicepb.HeadsRequest) {
+	if s.id.Kind() == shard.KindGroup {
+		for id := range slices.Chunk(request.GetGroupIds(), korvelv1.GroupIDBytes) {
+			s.topics.subscribe(topicKey(id), stream)
+		}
+		return
+	}
+	for _, user := range request.GetUsers() {
+		s.topics.subscribe(hashUser([]byte(user)), stream)
+	}
 }
 
 func (s *publishingService) convertKey(key []byte) topicKey {

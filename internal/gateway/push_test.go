@@ -104,8 +104,8 @@ func TestRecordsMissedInLeaderChangeArePushed(t *testing.T) {
 		b.appendRecord(ids[0], nil, nil, nil)
 		s.expectPushes(2, 2)
 		b.interceptReply.Store(new(func(request shard.Request, send func()) {
-			if heads := new(servicepb.HeadsRequest); request.Method == servicepb.MethodGetHeads && heads.UnmarshalVT(request.Payload) == nil && len(heads.Topics) >= maxBatchSize {
-				b.appendRecord(groupID(heads.Topics[0].Key), nil, nil, nil)
+			if heads := new(servicepb.HeadsRequest); request.Method == servicepb.MethodGetHeads && heads.UnmarshalVT(request.Payload) == nil && heads.CountTopics() >= maxBatchSize {
+				b.appendRecord(groupID(heads.GroupIds), nil, nil, nil)
 			}
 			time.AfterFunc(time.Millisecond, send)
 		}))

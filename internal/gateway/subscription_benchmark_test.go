@@ -23,6 +23,7 @@ func BenchmarkSubscriptions(b *testing.B) {
 	}
 	idleBytes, idleCollection := measureLiveBytes(), measureCPUOf(runtime.GC)
 	var client *testClient
+	startSeconds := measureCPUSeconds(b)
 	for device, ids := range groupsOfDevice {
 		if device%sessionsPerConnection == 0 {
 			waitUntil(b, "the subscriptions are answered", func() bool { return g.admission.countBytes() == 0 })
@@ -34,6 +35,7 @@ func BenchmarkSubscriptions(b *testing.B) {
 	}
 	isSubscribed := func() bool { return model.countGroupTopics() == len(groups) && g.admission.countBytes() == 0 }
 	waitUntil(b, "every group is subscribed", isSubscribed)
+	b.ReportMetric((measureCPUSeconds(b)-startSeconds)*1e6/float64(*deviceCount), "µs/device")
 	b.ReportMetric((measureLiveBytes()-idleBytes)/float64(*deviceCount*groupsPerDevice), "B/subscription")
 	b.ReportMetric((measureCPUOf(runtime.GC)-idleCollection)*1e3, "ms/collection")
 	b.ReportMetric(measureCPUOf(func() {

@@ -23,9 +23,8 @@ func (m *Machine) FindPosition(id ID, user string) Position {
 // read. Its steps are [NewHeadQuery], [Machine.StartHeadQuery] and, unless that is enough,
 // [HeadQuery.ReadMisses] and [Machine.FinishHeadQuery], so that no read of the store delays Apply.
 type HeadQuery struct {
-	// Heads has one element for each topic.
-	Heads  []*servicepb.GroupHead
-	topics []*servicepb.Topic
+	topics []servicepb.GroupTopic
+	heads  []servicepb.GroupHead
 	// misses are the topics that the cache could not answer in cacheGeneration.
 	misses          []headMiss
 	cacheGeneration uint64
@@ -33,19 +32,14 @@ type HeadQuery struct {
 }
 
 type headMiss struct {
-	topic *servicepb.Topic
-	head  *servicepb.GroupHead
+	topicIndex int
 	// needsSenders is false if the cache has all members, so a user of topic is not one.
 	needsSenders bool
 }
 
-// NewHeadQuery allocates the result, so that no garbage collection work delays Apply.
-func NewHeadQuery(topics []*servicepb.Topic) *HeadQuery {
-	q, heads := &HeadQuery{Heads: make([]*servicepb.GroupHead, len(topics)), topics: topics}, make([]servicepb.GroupHead, len(topics))
-	for index, topic := range topics {
-		q.Heads[index], heads[index].ReadableSequences = &heads[index], make([]uint64, len(topic.Users))
-	}
-	return q
+// NewHeadQuery returns a query that stores the head of each of topics in heads.
+func NewHeadQuery(topics []servicepb.GroupTopic, heads []servicepb.GroupHead) *HeadQuery {
+	return &HeadQuery{topics: topics, heads: heads}
 }
 
 // StartHeadQuery answers the topics that the cache can. It may be repeated before ReadMisses.
@@ -55,35 +49,31 @@ func (m *Machine) StartHeadQuery(q *HeadQuery) {
 	defer m.readMutex.Unlock()
 	q.misses = q.misses[:0]
 	for index, topic := range q.topics {
-		if id, err := ParseID(topic.Key); err == nil {
-			if group, found := m.groups.Get(id); !found || !group.fillHead(q.Heads[index], topic.Users) {
-				q.misses = append(q.misses, headMiss{topic, q.Heads[index], !found || !group.hasAllSenders()})
-			}
+		if group, found := m.groups.Get(topic.ID); !found || !group.fillHead(&q.heads[index], topic.User) {
+			q.misses = append(q.misses, headMiss{index, !found || !group.hasAllSenders()})
 		}
 	}
 	q.cacheGeneration = m.groups.generation
 }
 
-// fillHead reports whether all users are known to be members. It skips the others.
-func (g *groupState) fillHead(head *servicepb.GroupHead, users []string) (isComplete bool) {
-	head.HeadSequence, isComplete = g.head, true
-	head.LastAdditionSequence, head.LastRemovalSequence = g.LastAdditionSequence, g.LastRemovalSequence
-	for index, user := range users {
-		if head.ReadableSequences[index] = servicepb.UnlimitedSequence; !g.hasSender([]byte(user)) {
-			head.ReadableSequences[index], isComplete = 0, false
-		}
+// fillHead reports whether user is empty or known to be a member. Otherwise it grants no access.
+func (g *groupState) fillHead(head *servicepb.GroupHead, user string) (isComplete bool) {
+	*head = servicepb.GroupHead{HeadSequence: g.head, LastAdditionSequence: g.LastAdditionSequence, LastRemovalSequence: g.LastRemovalSequence}
+	if user == "" || !g.hasSender([]byte(user)) {
+		return user == ""
 	}
-	return isComplete
+	head.ReadableSequence = servicepb.UnlimitedSequence
+	return true
 }
 
-// HasMisses reports whether Heads needs ReadMisses.
+// HasMisses reports whether the query needs ReadMisses.
 func (q *HeadQuery) HasMisses() bool { return len(q.misses) > 0 }
 
-// ReadMisses completes Heads from a snapshot that was taken after the query started.
+// ReadMisses completes the heads from a snapshot that was taken after the query started.
 func (q *HeadQuery) ReadMisses(v *View) error {
 	for _, miss := range q.misses {
-		topic, head := miss.topic, miss.head
-		group := v.readGroup(ID(topic.Key))
+		topic, head := q.topics[miss.topicIndex], &q.heads[miss.topicIndex]
+		group := v.readGroup(topic.ID)
 		if group == nil {
 			continue
 		}
@@ -91,14 +81,11 @@ func (q *HeadQuery) ReadMisses(v *View) error {
 			group.setSenders(v.ListMembers(group.id))
 			q.loadedGroups = append(q.loadedGroups, group)
 		}
-		group.fillHead(head, topic.Users)
-		for index, user := range topic.Users {
-			if head.ReadableSequences[index] != 0 {
-				continue
-			}
-			if member := v.GetMember(group.id, user); member != nil {
-				head.ReadableSequences[index] = cmp.Or(member.Spans[len(member.Spans)-1].LastSequence, servicepb.UnlimitedSequence)
-			}
+		if group.fillHead(head, topic.User) {
+			continue
+		}
+		if member := v.GetMember(group.id, topic.User); member != nil {
+			head.ReadableSequence = cmp.Or(member.Spans[len(member.Spans)-1].LastSequence, servicepb.UnlimitedSequence)
 		}
 	}
 	return nil

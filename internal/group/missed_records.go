@@ -12,18 +12,18 @@ const (
 )
 
 // HasMissedRecords reports whether every subscriber of topic lacks, and may read, records up to head.
-func HasMissedRecords(topic *servicepb.Topic, head *servicepb.GroupHead) bool {
+func HasMissedRecords(topic servicepb.GroupTopic, head *servicepb.GroupHead) bool {
 	return topic.KnownSequence >= max(1, head.LastRemovalSequence) && topic.KnownSequence < head.HeadSequence
 }
 
 // AddMissedRecords adds to heads the records that a gateway was not pushed, which saves each of its
 // devices a fetch. It skips a group whose records are large or partly expired.
-func (v *View) AddMissedRecords(topics []*servicepb.Topic, heads []*servicepb.GroupHead) {
+func (v *View) AddMissedRecords(topics []servicepb.GroupTopic, heads []servicepb.GroupHead) {
 	byteCount := 0
 	for index, topic := range topics {
-		if head := heads[index]; byteCount < maxMissedBytes && HasMissedRecords(topic, head) {
+		if head := &heads[index]; byteCount < maxMissedBytes && HasMissedRecords(topic, head) {
 			var missed korvelv1.FetchResponse
-			v.appendRecords(&missed, ID(topic.Key), topic.KnownSequence+1, head.HeadSequence, fetchLimit{maxBytes: maxMissedBytesPerGroup})
+			v.appendRecords(&missed, topic.ID, topic.KnownSequence+1, head.HeadSequence, fetchLimit{maxBytes: maxMissedBytesPerGroup})
 			if byteCount += missed.SizeVT(); uint64(len(missed.Records)) == head.HeadSequence-topic.KnownSequence {
 				head.Records = missed.Records
 			}

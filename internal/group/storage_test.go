@@ -39,19 +39,19 @@ func TestLoadingAnEpochReadsFewRows(t *testing.T) {
 	}
 }
 
-func startHeadQuery(machine *group.Machine, topics []*servicepb.Topic) *group.HeadQuery {
-	query := group.NewHeadQuery(topics)
+func startHeadQuery(machine *group.Machine, id group.ID, user string) (*group.HeadQuery, *servicepb.GroupHead) {
+	heads := make([]servicepb.GroupHead, 1)
+	query := group.NewHeadQuery([]servicepb.GroupTopic{{ID: id, User: user}}, heads)
 	machine.StartHeadQuery(query)
-	return query
+	return query, &heads[0]
 }
 
 func TestHeadQueryNeverCachesOutdatedState(t *testing.T) {
 	for _, isEvicted := range []bool{false, true} {
 		g, machine := newTestGroup(3), newMachine(1<<20)
-		topics := []*servicepb.Topic{{Key: g.id[:], Users: []string{"user1"}}}
-		query := startHeadQuery(machine, topics)
-		if err := group.ReadSnapshot(g.store, query.ReadMisses); err != nil || query.Heads[0].ReadableSequences[0] != servicepb.UnlimitedSequence {
-			t.Fatalf("heads %v, error %v", query.Heads, err)
+		query, head := startHeadQuery(machine, g.id, "user1")
+		if err := group.ReadSnapshot(g.store, query.ReadMisses); err != nil || head.ReadableSequence != servicepb.UnlimitedSequence {
+			t.Fatalf("head %+v, error %v", head, err)
 		}
 		replacement := g.creator.BuildCommit(nil, mls.NewRemoveProposal(1), g.authority.NewMember("joiner").BuildAdd())
 		if machine.Apply(g.store, encodeAdmission(g.id, grouptest.Must(g.admitCommit(replacement)))); isEvicted {
@@ -66,11 +66,11 @@ func TestHeadQueryNeverCachesOutdatedState(t *testing.T) {
 
 func TestHeadQueryCachesAllMembers(t *testing.T) {
 	g, machine := newTestGroup(3), newMachine(1<<20)
-	query := startHeadQuery(machine, []*servicepb.Topic{{Key: g.id[:], Users: []string{"user1"}}})
+	query, _ := startHeadQuery(machine, g.id, "user1")
 	_ = group.ReadSnapshot(g.store, query.ReadMisses)
 	machine.FinishHeadQuery(query)
-	if query = startHeadQuery(machine, []*servicepb.Topic{{Key: g.id[:], Users: []string{"user2"}}}); query.HasMisses() || query.Heads[0].HeadSequence != 2 {
-		t.Fatalf("heads %v with misses %t, expected head 2 from the cache", query.Heads, query.HasMisses())
+	if query, head := startHeadQuery(machine, g.id, "user2"); query.HasMisses() || head.HeadSequence != 2 {
+		t.Fatalf("head %+v with misses %t, expected head 2 from the cache", head, query.HasMisses())
 	}
 }
 

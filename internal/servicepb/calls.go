@@ -4,14 +4,10 @@ package servicepb
 import (
 	"context"
 	"fmt"
-	"math"
 
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
-
-// UnlimitedSequence is the element of GroupHead.ReadableSequences for a current member.
-const UnlimitedSequence uint64 = math.MaxUint64
 
 // The methods of account shards and group shards. Their values are part of the protocol between nodes.
 const (

@@ -923,80 +923,24 @@ func (x *DeviceState) GetCursor() uint64 {
 	return 0
 }
 
-// Topic is a group ID, or the user name of an account.
-type Topic struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// For a group: the users whose read access is requested. May be empty.
-	Users []string `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
-	// For a group: the head that the caller knows, or zero.
-	KnownSequence uint64 `protobuf:"varint,3,opt,name=known_sequence,json=knownSequence,proto3" json:"known_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Topic) Reset() {
-	*x = Topic{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Topic) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Topic) ProtoMessage() {}
-
-func (x *Topic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Topic.ProtoReflect.Descriptor instead.
-func (*Topic) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Topic) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *Topic) GetUsers() []string {
-	if x != nil {
-		return x.Users
-	}
-	return nil
-}
-
-func (x *Topic) GetKnownSequence() uint64 {
-	if x != nil {
-		return x.KnownSequence
-	}
-	return 0
-}
-
-// HeadsRequest holds topics of one shard.
+// HeadsRequest holds topics of one shard. A gateway sends millions after another has failed, so groups
+// are in columns, each with one element for each GroupTopic of heads.go.
 type HeadsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Topics        []*Topic               `protobuf:"bytes,1,rep,name=topics,proto3" json:"topics,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The topics of an account shard, or the users that user_numbers refers to.
+	Users []string `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
+	// The concatenated group IDs.
+	GroupIds       []byte   `protobuf:"bytes,2,opt,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	KnownSequences []uint64 `protobuf:"varint,3,rep,packed,name=known_sequences,json=knownSequences,proto3" json:"known_sequences,omitempty"`
+	// Positions in users, from 1. Zero is no user.
+	UserNumbers   []uint32 `protobuf:"varint,4,rep,packed,name=user_numbers,json=userNumbers,proto3" json:"user_numbers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeadsRequest) Reset() {
 	*x = HeadsRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[16]
+	mi := &file_internal_servicepb_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +952,7 @@ func (x *HeadsRequest) String() string {
 func (*HeadsRequest) ProtoMessage() {}
 
 func (x *HeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[16]
+	mi := &file_internal_servicepb_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,29 +965,55 @@ func (x *HeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadsRequest.ProtoReflect.Descriptor instead.
 func (*HeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{16}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *HeadsRequest) GetTopics() []*Topic {
+func (x *HeadsRequest) GetUsers() []string {
 	if x != nil {
-		return x.Topics
+		return x.Users
 	}
 	return nil
 }
 
-// HeadsResponse has one element of groups, or of accounts, for each requested topic, in order.
+func (x *HeadsRequest) GetGroupIds() []byte {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
+func (x *HeadsRequest) GetKnownSequences() []uint64 {
+	if x != nil {
+		return x.KnownSequences
+	}
+	return nil
+}
+
+func (x *HeadsRequest) GetUserNumbers() []uint32 {
+	if x != nil {
+		return x.UserNumbers
+	}
+	return nil
+}
+
+// HeadsResponse has one account, or one GroupHead of heads.go in columns, for each requested topic.
 type HeadsResponse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Groups []*GroupHead           `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
 	// Updates without records and memberships, whose after_membership_version is membership_version.
-	Accounts      []*v1.AccountUpdate `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Accounts              []*v1.AccountUpdate `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	HeadSequences         []uint64            `protobuf:"varint,2,rep,packed,name=head_sequences,json=headSequences,proto3" json:"head_sequences,omitempty"`
+	LastAdditionSequences []uint64            `protobuf:"varint,3,rep,packed,name=last_addition_sequences,json=lastAdditionSequences,proto3" json:"last_addition_sequences,omitempty"`
+	LastRemovalSequences  []uint64            `protobuf:"varint,4,rep,packed,name=last_removal_sequences,json=lastRemovalSequences,proto3" json:"last_removal_sequences,omitempty"`
+	// Signed, so that UnlimitedSequence takes one byte.
+	ReadableSequences []int64          `protobuf:"zigzag64,5,rep,packed,name=readable_sequences,json=readableSequences,proto3" json:"readable_sequences,omitempty"`
+	MissedRecords     []*MissedRecords `protobuf:"bytes,6,rep,name=missed_records,json=missedRecords,proto3" json:"missed_records,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HeadsResponse) Reset() {
 	*x = HeadsResponse{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[17]
+	mi := &file_internal_servicepb_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1025,7 @@ func (x *HeadsResponse) String() string {
 func (*HeadsResponse) ProtoMessage() {}
 
 func (x *HeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[17]
+	mi := &file_internal_servicepb_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,14 +1038,7 @@ func (x *HeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadsResponse.ProtoReflect.Descriptor instead.
 func (*HeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *HeadsResponse) GetGroups() []*GroupHead {
-	if x != nil {
-		return x.Groups
-	}
-	return nil
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeadsResponse) GetAccounts() []*v1.AccountUpdate {
@@ -1085,38 +1048,64 @@ func (x *HeadsResponse) GetAccounts() []*v1.AccountUpdate {
 	return nil
 }
 
-type GroupHead struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero for an unknown group.
-	HeadSequence uint64 `protobuf:"varint,1,opt,name=head_sequence,json=headSequence,proto3" json:"head_sequence,omitempty"`
-	// The sequence of the latest commit that removed a user, or an upper bound of it.
-	LastRemovalSequence uint64 `protobuf:"varint,2,opt,name=last_removal_sequence,json=lastRemovalSequence,proto3" json:"last_removal_sequence,omitempty"`
-	// For each of Topic.users, the last sequence that the user may read: UnlimitedSequence for a
-	// member, that of the removal for a former member, otherwise zero.
-	ReadableSequences []uint64 `protobuf:"varint,3,rep,packed,name=readable_sequences,json=readableSequences,proto3" json:"readable_sequences,omitempty"`
-	// Either none or all of the records after Topic.known_sequence.
-	Records []*v1.Record `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
-	// Every member may read from this sequence on. Zero if that is unknown.
-	LastAdditionSequence uint64 `protobuf:"varint,5,opt,name=last_addition_sequence,json=lastAdditionSequence,proto3" json:"last_addition_sequence,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+func (x *HeadsResponse) GetHeadSequences() []uint64 {
+	if x != nil {
+		return x.HeadSequences
+	}
+	return nil
 }
 
-func (x *GroupHead) Reset() {
-	*x = GroupHead{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[18]
+func (x *HeadsResponse) GetLastAdditionSequences() []uint64 {
+	if x != nil {
+		return x.LastAdditionSequences
+	}
+	return nil
+}
+
+func (x *HeadsResponse) GetLastRemovalSequences() []uint64 {
+	if x != nil {
+		return x.LastRemovalSequences
+	}
+	return nil
+}
+
+func (x *HeadsResponse) GetReadableSequences() []int64 {
+	if x != nil {
+		return x.ReadableSequences
+	}
+	return nil
+}
+
+func (x *HeadsResponse) GetMissedRecords() []*MissedRecords {
+	if x != nil {
+		return x.MissedRecords
+	}
+	return nil
+}
+
+type MissedRecords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TopicIndex    uint32                 `protobuf:"varint,1,opt,name=topic_index,json=topicIndex,proto3" json:"topic_index,omitempty"`
+	Records       []*v1.Record           `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissedRecords) Reset() {
+	*x = MissedRecords{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GroupHead) String() string {
+func (x *MissedRecords) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GroupHead) ProtoMessage() {}
+func (*MissedRecords) ProtoMessage() {}
 
-func (x *GroupHead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[18]
+func (x *MissedRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,44 +1116,23 @@ func (x *GroupHead) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GroupHead.ProtoReflect.Descriptor instead.
-func (*GroupHead) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{18}
+// Deprecated: Use MissedRecords.ProtoReflect.Descriptor instead.
+func (*MissedRecords) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *GroupHead) GetHeadSequence() uint64 {
+func (x *MissedRecords) GetTopicIndex() uint32 {
 	if x != nil {
-		return x.HeadSequence
+		return x.TopicIndex
 	}
 	return 0
 }
 
-func (x *GroupHead) GetLastRemovalSequence() uint64 {
-	if x != nil {
-		return x.LastRemovalSequence
-	}
-	return 0
-}
-
-func (x *GroupHead) GetReadableSequences() []uint64 {
-	if x != nil {
-		return x.ReadableSequences
-	}
-	return nil
-}
-
-func (x *GroupHead) GetRecords() []*v1.Record {
+func (x *MissedRecords) GetRecords() []*v1.Record {
 	if x != nil {
 		return x.Records
 	}
 	return nil
-}
-
-func (x *GroupHead) GetLastAdditionSequence() uint64 {
-	if x != nil {
-		return x.LastAdditionSequence
-	}
-	return 0
 }
 
 type RenewalRequest struct {
@@ -1176,7 +1144,7 @@ type RenewalRequest struct {
 
 func (x *RenewalRequest) Reset() {
 	*x = RenewalRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[19]
+	mi := &file_internal_servicepb_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1156,7 @@ func (x *RenewalRequest) String() string {
 func (*RenewalRequest) ProtoMessage() {}
 
 func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[19]
+	mi := &file_internal_servicepb_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1169,7 @@ func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewalRequest.ProtoReflect.Descriptor instead.
 func (*RenewalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RenewalRequest) GetShardId() uint32 {
@@ -1219,7 +1187,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[20]
+	mi := &file_internal_servicepb_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1199,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[20]
+	mi := &file_internal_servicepb_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1212,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{20}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{19}
 }
 
 // StreamRequest opens, changes or keeps alive the push stream from a shard's leader to a gateway.
@@ -1263,7 +1231,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_servicepb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1243,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_servicepb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1256,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{21}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StreamRequest) GetStreamId() uint64 {
@@ -1338,7 +1306,7 @@ type StreamResponse struct {
 
 func (x *StreamResponse) Reset() {
 	*x = StreamResponse{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_servicepb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1318,7 @@ func (x *StreamResponse) String() string {
 func (*StreamResponse) ProtoMessage() {}
 
 func (x *StreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_servicepb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1331,7 @@ func (x *StreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse.ProtoReflect.Descriptor instead.
 func (*StreamResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{22}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StreamResponse) GetIsClosed() bool {
@@ -1396,7 +1364,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[23]
+	mi := &file_internal_servicepb_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1376,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[23]
+	mi := &file_internal_servicepb_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1389,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{23}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Push) GetShardId() uint32 {
@@ -1476,7 +1444,7 @@ type ChunkedResponse struct {
 
 func (x *ChunkedResponse) Reset() {
 	*x = ChunkedResponse{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[24]
+	mi := &file_internal_servicepb_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1456,7 @@ func (x *ChunkedResponse) String() string {
 func (*ChunkedResponse) ProtoMessage() {}
 
 func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[24]
+	mi := &file_internal_servicepb_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1469,7 @@ func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkedResponse.ProtoReflect.Descriptor instead.
 func (*ChunkedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{24}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChunkedResponse) GetChunks() []*Chunk {
@@ -1522,7 +1490,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[25]
+	mi := &file_internal_servicepb_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1502,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[25]
+	mi := &file_internal_servicepb_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1515,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{25}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -1635,22 +1603,23 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\"V\n" +
-	"\x05Topic\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05users\x18\x02 \x03(\tR\x05users\x12%\n" +
-	"\x0eknown_sequence\x18\x03 \x01(\x04R\rknownSequence\"=\n" +
-	"\fHeadsRequest\x12-\n" +
-	"\x06topics\x18\x01 \x03(\v2\x15.korvel.service.TopicR\x06topics\"x\n" +
-	"\rHeadsResponse\x121\n" +
-	"\x06groups\x18\x01 \x03(\v2\x19.korvel.service.GroupHeadR\x06groups\x124\n" +
-	"\baccounts\x18\x02 \x03(\v2\x18.korvel.v1.AccountUpdateR\baccounts\"\xf6\x01\n" +
-	"\tGroupHead\x12#\n" +
-	"\rhead_sequence\x18\x01 \x01(\x04R\fheadSequence\x122\n" +
-	"\x15last_removal_sequence\x18\x02 \x01(\x04R\x13lastRemovalSequence\x12-\n" +
-	"\x12readable_sequences\x18\x03 \x03(\x04R\x11readableSequences\x12+\n" +
-	"\arecords\x18\x04 \x03(\v2\x11.korvel.v1.RecordR\arecords\x124\n" +
-	"\x16last_addition_sequence\x18\x05 \x01(\x04R\x14lastAdditionSequence\"+\n" +
+	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\"\x8d\x01\n" +
+	"\fHeadsRequest\x12\x14\n" +
+	"\x05users\x18\x01 \x03(\tR\x05users\x12\x1b\n" +
+	"\tgroup_ids\x18\x02 \x01(\fR\bgroupIds\x12'\n" +
+	"\x0fknown_sequences\x18\x03 \x03(\x04R\x0eknownSequences\x12!\n" +
+	"\fuser_numbers\x18\x04 \x03(\rR\vuserNumbers\"\xcf\x02\n" +
+	"\rHeadsResponse\x124\n" +
+	"\baccounts\x18\x01 \x03(\v2\x18.korvel.v1.AccountUpdateR\baccounts\x12%\n" +
+	"\x0ehead_sequences\x18\x02 \x03(\x04R\rheadSequences\x126\n" +
+	"\x17last_addition_sequences\x18\x03 \x03(\x04R\x15lastAdditionSequences\x124\n" +
+	"\x16last_removal_sequences\x18\x04 \x03(\x04R\x14lastRemovalSequences\x12-\n" +
+	"\x12readable_sequences\x18\x05 \x03(\x12R\x11readableSequences\x12D\n" +
+	"\x0emissed_records\x18\x06 \x03(\v2\x1d.korvel.service.MissedRecordsR\rmissedRecords\"]\n" +
+	"\rMissedRecords\x12\x1f\n" +
+	"\vtopic_index\x18\x01 \x01(\rR\n" +
+	"topicIndex\x12+\n" +
+	"\arecords\x18\x02 \x03(\v2\x11.korvel.v1.RecordR\arecords\"+\n" +
 	"\x0eRenewalRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\"\a\n" +
 	"\x05Empty\"\xea\x01\n" +
@@ -1689,7 +1658,7 @@ func file_internal_servicepb_service_proto_rawDescGZIP() []byte {
 	return file_internal_servicepb_service_proto_rawDescData
 }
 
-var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_servicepb_service_proto_goTypes = []any{
 	(*Caller)(nil),              // 0: korvel.service.Caller
 	(*DeviceRequest)(nil),       // 1: korvel.service.DeviceRequest
@@ -1706,51 +1675,49 @@ var file_internal_servicepb_service_proto_goTypes = []any{
 	(*RevokedDevice)(nil),       // 12: korvel.service.RevokedDevice
 	(*LeaseGrant)(nil),          // 13: korvel.service.LeaseGrant
 	(*DeviceState)(nil),         // 14: korvel.service.DeviceState
-	(*Topic)(nil),               // 15: korvel.service.Topic
-	(*HeadsRequest)(nil),        // 16: korvel.service.HeadsRequest
-	(*HeadsResponse)(nil),       // 17: korvel.service.HeadsResponse
-	(*GroupHead)(nil),           // 18: korvel.service.GroupHead
-	(*RenewalRequest)(nil),      // 19: korvel.service.RenewalRequest
-	(*Empty)(nil),               // 20: korvel.service.Empty
-	(*StreamRequest)(nil),       // 21: korvel.service.StreamRequest
-	(*StreamResponse)(nil),      // 22: korvel.service.StreamResponse
-	(*Push)(nil),                // 23: korvel.service.Push
-	(*ChunkedResponse)(nil),     // 24: korvel.service.ChunkedResponse
-	(*Chunk)(nil),               // 25: korvel.service.Chunk
-	(*v1.Request)(nil),          // 26: korvel.v1.Request
-	(*v1.Error)(nil),            // 27: korvel.v1.Error
-	(*v1.Membership)(nil),       // 28: korvel.v1.Membership
-	(*v1.Record)(nil),           // 29: korvel.v1.Record
-	(v1.Device_State)(0),        // 30: korvel.v1.Device.State
-	(*v1.AccountUpdate)(nil),    // 31: korvel.v1.AccountUpdate
+	(*HeadsRequest)(nil),        // 15: korvel.service.HeadsRequest
+	(*HeadsResponse)(nil),       // 16: korvel.service.HeadsResponse
+	(*MissedRecords)(nil),       // 17: korvel.service.MissedRecords
+	(*RenewalRequest)(nil),      // 18: korvel.service.RenewalRequest
+	(*Empty)(nil),               // 19: korvel.service.Empty
+	(*StreamRequest)(nil),       // 20: korvel.service.StreamRequest
+	(*StreamResponse)(nil),      // 21: korvel.service.StreamResponse
+	(*Push)(nil),                // 22: korvel.service.Push
+	(*ChunkedResponse)(nil),     // 23: korvel.service.ChunkedResponse
+	(*Chunk)(nil),               // 24: korvel.service.Chunk
+	(*v1.Request)(nil),          // 25: korvel.v1.Request
+	(*v1.Error)(nil),            // 26: korvel.v1.Error
+	(*v1.Membership)(nil),       // 27: korvel.v1.Membership
+	(*v1.Record)(nil),           // 28: korvel.v1.Record
+	(v1.Device_State)(0),        // 29: korvel.v1.Device.State
+	(*v1.AccountUpdate)(nil),    // 30: korvel.v1.AccountUpdate
 }
 var file_internal_servicepb_service_proto_depIdxs = []int32{
 	0,  // 0: korvel.service.DeviceRequest.caller:type_name -> korvel.service.Caller
-	26, // 1: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
+	25, // 1: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
 	2,  // 2: korvel.service.PrepareJoin.attempt:type_name -> korvel.service.JoinAttempt
 	3,  // 3: korvel.service.PrepareJoinRequest.joins:type_name -> korvel.service.PrepareJoin
-	27, // 4: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
-	28, // 5: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
+	26, // 4: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
+	27, // 5: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
 	2,  // 6: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
 	6,  // 7: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
 	2,  // 8: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
-	29, // 9: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
+	28, // 9: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
 	12, // 10: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
-	27, // 11: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
-	30, // 12: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
-	15, // 13: korvel.service.HeadsRequest.topics:type_name -> korvel.service.Topic
-	18, // 14: korvel.service.HeadsResponse.groups:type_name -> korvel.service.GroupHead
-	31, // 15: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
-	29, // 16: korvel.service.GroupHead.records:type_name -> korvel.v1.Record
-	16, // 17: korvel.service.StreamRequest.subscribe:type_name -> korvel.service.HeadsRequest
-	10, // 18: korvel.service.Push.group_events:type_name -> korvel.service.GroupEvent
-	31, // 19: korvel.service.Push.account_update:type_name -> korvel.v1.AccountUpdate
-	25, // 20: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	26, // 11: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
+	29, // 12: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
+	30, // 13: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
+	17, // 14: korvel.service.HeadsResponse.missed_records:type_name -> korvel.service.MissedRecords
+	28, // 15: korvel.service.MissedRecords.records:type_name -> korvel.v1.Record
+	15, // 16: korvel.service.StreamRequest.subscribe:type_name -> korvel.service.HeadsRequest
+	10, // 17: korvel.service.Push.group_events:type_name -> korvel.service.GroupEvent
+	30, // 18: korvel.service.Push.account_update:type_name -> korvel.v1.AccountUpdate
+	24, // 19: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_service_proto_init() }
@@ -1764,7 +1731,7 @@ func file_internal_servicepb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_servicepb_service_proto_rawDesc), len(file_internal_servicepb_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -240,8 +240,8 @@ func (s *service) getDeviceState(ctx context.Context, caller *servicepb.Caller) 
 
 func getHeads(reader shard.Reader, request *servicepb.HeadsRequest) (*servicepb.HeadsResponse, error) {
 	response, unixMs := &servicepb.HeadsResponse{}, time.Now().UnixMilli()
-	for _, topic := range request.Topics {
-		response.Accounts = append(response.Accounts, account.BuildHead(account.GetAccount(reader, string(topic.Key)), unixMs))
+	for _, user := range request.Users {
+		response.Accounts = append(response.Accounts, account.BuildHead(account.GetAccount(reader, user), unixMs))
 	}
 	return response, nil
 }

@@ -2,6 +2,7 @@ package groupservice
 
 import (
 	"bytes"
+	"reflect"
 	"sync"
 	"testing"
 	"time"
@@ -182,10 +183,11 @@ func TestReadsAreLimitedToMemberships(t *testing.T) {
 		for _, request := range []proto.Message{&korvelv1.GetTreeRequest{Epoch: 0}, &korvelv1.GetTreeRequest{Epoch: 2}, &korvelv1.GetGroupInfoRequest{}} {
 			f.requireError(guest, request, korvelv1.Error_NOT_MEMBER)
 		}
-		topics := []*servicepb.Topic{{Key: f.id[:], Users: []string{owner.User, guest.User, "outsider"}}}
-		heads, _ := servicepb.GetHeads.Call(f.Context(), f.cluster.Router(2), groupShard, &servicepb.HeadsRequest{Topics: topics})
-		if expected := (&servicepb.GroupHead{HeadSequence: 4, LastAdditionSequence: 2, LastRemovalSequence: 3, ReadableSequences: []uint64{servicepb.UnlimitedSequence, 3, 0}}); !proto.Equal(heads.Groups[0], expected) {
-			f.Fatalf("heads are %v, expected %v", heads, expected)
+		for user, readable := range map[string]uint64{owner.User: servicepb.UnlimitedSequence, guest.User: 3, "outsider": 0} {
+			expected := servicepb.GroupHead{HeadSequence: 4, LastAdditionSequence: 2, LastRemovalSequence: 3, ReadableSequence: readable}
+			if head := f.getHead(user, 0); !reflect.DeepEqual(head, expected) {
+				f.Fatalf("the head for %s is %+v, expected %+v", user, head, expected)
+			}
 		}
 		f.addMembers(owner, guest)
 		if records := f.fetchRecords(guest, 3).Records; len(records) != 1 || records[0].Sequence != 5 {

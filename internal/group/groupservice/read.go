@@ -2,7 +2,6 @@ package groupservice
 
 import (
 	"context"
-	"slices"
 
 	"github.com/klauspost/compress/snappy"
 
@@ -176,37 +175,39 @@ func (c *call) reserveForResync() (group.Turn, error) {
 }
 
 func (s *service) getHeads(ctx context.Context, request *servicepb.HeadsRequest) (*servicepb.HeadsResponse, error) {
+	topics, err := request.ListGroupTopics()
+	if err != nil {
+		return nil, err
+	}
 	if err := s.replica.ReadBarrier(ctx); err != nil {
 		return nil, err
 	}
-	response := &servicepb.HeadsResponse{Groups: make([]*servicepb.GroupHead, 0, len(request.Topics))}
-	for topics := range slices.Chunk(request.Topics, headsPerRead) {
-		heads, err := s.queryHeads(topics)
-		if err != nil {
+	heads := make([]servicepb.GroupHead, len(topics))
+	for start := 0; start < len(topics); start += headsPerRead {
+		if err := s.queryHeads(group.NewHeadQuery(topics[start:min(start+headsPerRead, len(topics))], heads[start:])); err != nil {
 			return nil, err
 		}
-		response.Groups = append(response.Groups, heads...)
 	}
-	for index, topic := range request.Topics {
-		if group.HasMissedRecords(topic, response.Groups[index]) {
-			return response, s.readSnapshot(func(view *group.View) error {
-				view.AddMissedRecords(request.Topics[index:], response.Groups[index:])
+	for index, topic := range topics {
+		if group.HasMissedRecords(topic, &heads[index]) {
+			err = s.readSnapshot(func(view *group.View) error {
+				view.AddMissedRecords(topics[index:], heads[index:])
 				return nil
 			})
+			break
 		}
 	}
-	return response, nil
+	return servicepb.NewGroupHeadsResponse(heads), err
 }
 
 // queryHeads reads misses on a worker. After a restart all gateways ask for the same groups at once,
 // so it consults the cache again after the wait.
-func (s *service) queryHeads(topics []*servicepb.Topic) ([]*servicepb.GroupHead, error) {
-	query := group.NewHeadQuery(topics)
+func (s *service) queryHeads(query *group.HeadQuery) error {
 	startQuery := func() { s.StartHeadQuery(query) }
 	if err := s.useCache(startQuery); err != nil || !query.HasMisses() {
-		return query.Heads, err
+		return err
 	}
-	err := s.headWorkers.runTask(func() error {
+	return s.headWorkers.runTask(func() error {
 		if err := s.useCache(startQuery); err != nil {
 			return err
 		}
@@ -215,5 +216,4 @@ func (s *service) queryHeads(topics []*servicepb.Topic) ([]*servicepb.GroupHead,
 		}
 		return s.useCache(func() { s.FinishHeadQuery(query) })
 	})
-	return query.Heads, err
 }
