@@ -164,8 +164,8 @@ func (b *commitBuilder) updateTree() error {
 	next := g.newSuccessor(b.commitOutcome)
 	b.successor, next.ownIndex, next.signatureKey = next, b.summary.Committer, leaf.signatureKeyPair
 	leafKey := NodeSecret{next.ownIndex.ancestor(0), leaf.encryptionKeyPair.Private}
-	next.privateKeys, err = b.pathSecrets.appendPrivateKeys([]NodeSecret{leafKey}, next.ownIndex, b.path)
-	return err
+	next.privateKeys = b.pathSecrets.appendPrivateKeys([]NodeSecret{leafKey}, next.ownIndex, b.path)
+	return nil
 }
 
 func (b *commitBuilder) signCommit() error {

@@ -227,7 +227,7 @@ func (g *Group) adoptOwnLeaf(summary *CommitSummary, options ProcessOptions) (se
 
 // decryptUpdatePath updates the private keys of g, which is under construction,
 // and returns the commit secret. ownPathSecret is used if g's leaf committed.
-func (g *Group) decryptUpdatePath(previous *PublicGroup, path *UpdatePath, outcome *commitOutcome, ownPathSecret []byte) (_ []byte, err error) {
+func (g *Group) decryptUpdatePath(previous *PublicGroup, path *UpdatePath, outcome *commitOutcome, ownPathSecret []byte) ([]byte, error) {
 	steps, pathSecret := outcome.path, ownPathSecret
 	if g.ownIndex != outcome.summary.Committer {
 		publicKeys, err := g.dropReplacedKeys(previous.tree)
@@ -242,9 +242,7 @@ func (g *Group) decryptUpdatePath(previous *PublicGroup, path *UpdatePath, outco
 		}
 		steps = steps[stepIndex:]
 	}
-	secrets := derivePathSecrets(g.suite(), pathSecret, len(steps))
-	g.privateKeys, err = secrets.appendPrivateKeys(g.privateKeys, g.ownIndex, steps)
-	return secrets.commitSecret, err
+	return g.adoptPathKeys(pathSecret, steps)
 }
 
 // dropReplacedKeys deletes the private keys of the parents that were blanked or

@@ -101,15 +101,24 @@ func (n *indexNode) applyChanges(shift int, removed, added []indexEntry) *indexN
 				bucket = append(bucket, entry)
 			}
 		}
-		// Branching stops at the end of the fingerprint, which keeps candidates together.
-		if bucket = append(bucket, added...); len(bucket) <= maxBucketSize || shift < 32 {
-			return &indexNode{bucket: bucket}
-		}
-		n, removed, added = &indexNode{children: new([indexFanout]*indexNode)}, nil, bucket
+		return buildIndex(shift, append(bucket, added...))
 	}
 	children := *n.children
 	for branch, child := range children {
 		children[branch] = child.applyChanges(shift-indexFanoutBits, cutBranch(&removed, shift, branch), cutBranch(&added, shift, branch))
+	}
+	return &indexNode{children: &children}
+}
+
+// buildIndex returns the trie of the sorted entries. Its buckets alias entries.
+func buildIndex(shift int, entries []indexEntry) *indexNode {
+	// Branching stops at the end of the fingerprint, which keeps candidates together.
+	if len(entries) <= maxBucketSize || shift < 32 {
+		return &indexNode{bucket: entries}
+	}
+	var children [indexFanout]*indexNode
+	for branch := range children {
+		children[branch] = buildIndex(shift-indexFanoutBits, cutBranch(&entries, shift, branch))
 	}
 	return &indexNode{children: &children}
 }

@@ -123,30 +123,41 @@ type pathSecrets struct {
 	commitSecret []byte
 }
 
-// derivePathSecrets follows RFC 9420 section 7.4.
-func derivePathSecrets(suite *ciphersuite.Suite, pathSecret []byte, stepCount int) pathSecrets {
+// derivePathSecrets follows RFC 9420 section 7.4. The caller derives keyPairs from nodeSecrets.
+func derivePathSecrets(suite *ciphersuite.Suite, pathSecret []byte, stepCount int) (_ pathSecrets, nodeSecrets [][]byte) {
 	secrets, nodeSecrets := make([][]byte, stepCount), make([][]byte, stepCount)
 	for i := range stepCount {
 		secrets[i], nodeSecrets[i] = pathSecret, suite.DeriveSecret(pathSecret, "node")
 		pathSecret = suite.DeriveSecret(pathSecret, "path")
 	}
-	return pathSecrets{secrets, suite.DeriveKeyPairs(nodeSecrets), pathSecret}
+	return pathSecrets{secrets: secrets, commitSecret: pathSecret}, nodeSecrets
 }
 
-// appendPrivateKeys checks the key pairs against steps, which are ancestors of
-// leaf, and appends their private keys to dst.
-func (p *pathSecrets) appendPrivateKeys(dst []NodeSecret, leaf LeafIndex, steps []pathStep) ([]NodeSecret, error) {
+// adoptPathKeys gives g, which is under construction, the private keys of steps, after
+// checking them against the public keys. pathSecret belongs to the first step.
+func (g *Group) adoptPathKeys(pathSecret []byte, steps []pathStep) (commitSecret []byte, err error) {
+	secrets, nodeSecrets := derivePathSecrets(g.suite(), pathSecret, len(steps))
+	secrets.keyPairs = make([]KeyPair, len(steps))
+	for i, step := range steps {
+		secrets.keyPairs[i] = KeyPair{Private: g.suite().DerivePrivateKey(nodeSecrets[i]), Public: step.publicKey}
+	}
+	if !g.suite().MatchKeyPairs(secrets.keyPairs) {
+		return nil, fmt.Errorf("%w: path secret of node %d", ErrKeyMismatch, g.ownIndex.ancestor(steps[0].level))
+	}
+	g.privateKeys = secrets.appendPrivateKeys(g.privateKeys, g.ownIndex, steps)
+	return secrets.commitSecret, nil
+}
+
+// appendPrivateKeys appends the private keys of steps, which are ancestors of leaf, to dst.
+func (p *pathSecrets) appendPrivateKeys(dst []NodeSecret, leaf LeafIndex, steps []pathStep) []NodeSecret {
 	if count := len(dst) + len(steps); count > cap(dst) {
 		// Unlike slices.Grow, this leaves no spare capacity in a long-lived state.
 		dst = append(make([]NodeSecret, 0, count), dst...)
 	}
 	for i, step := range steps {
-		if !bytes.Equal(p.keyPairs[i].Public, step.publicKey) {
-			return nil, fmt.Errorf("%w: path secret of node %d", ErrKeyMismatch, leaf.ancestor(step.level))
-		}
 		dst = append(dst, NodeSecret{leaf.ancestor(step.level), p.keyPairs[i].Private})
 	}
-	return dst, nil
+	return dst
 }
 
 // findCommonStep returns the index of the lowest step of the path that is above leaf.
@@ -166,7 +177,8 @@ func (s *commitStage) createUpdatePath(leaf *ownLeaf, pathSecret []byte, require
 	if err != nil {
 		return nil, secrets, err
 	}
-	secrets = derivePathSecrets(suite, pathSecret, len(s.path))
+	secrets, nodeSecrets := derivePathSecrets(suite, pathSecret, len(s.path))
+	secrets.keyPairs = suite.DeriveKeyPairs(nodeSecrets)
 	for i := range s.path {
 		s.path[i].publicKey = secrets.keyPairs[i].Public
 	}

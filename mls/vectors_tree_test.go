@@ -83,7 +83,8 @@ func newTreeKEMMembers(t *testing.T, v vectorCase) map[LeafIndex]*Group {
 	for _, leaf := range v.getList("leaves_private") {
 		secrets := &MemberSecrets{OwnIndex: LeafIndex(leaf.getUint32("index")), SignatureKey: leaf.getBytes("signature_priv"), EncryptionKey: leaf.getBytes("encryption_priv")}
 		for _, entry := range leaf.getList("path_secrets") {
-			key := derivePathSecrets(suite, entry.getBytes("path_secret"), 1).keyPairs[0]
+			_, nodeSecrets := derivePathSecrets(suite, entry.getBytes("path_secret"), 1)
+			key := suite.DeriveKeyPair(nodeSecrets[0])
 			secrets.PathKeys = append(secrets.PathKeys, NodeSecret{NodeIndex(entry.getUint32("node")), key.Private})
 		}
 		members[secrets.OwnIndex] = public.newNonMember()

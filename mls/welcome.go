@@ -210,7 +210,6 @@ func (g *Group) adoptPathSecret(firstLevel int, pathSecret []byte) error {
 			steps = append(steps, pathStep{level: level, publicKey: key})
 		}
 	}
-	secrets := derivePathSecrets(g.suite(), pathSecret, len(steps))
-	g.privateKeys, err = secrets.appendPrivateKeys(g.privateKeys, g.ownIndex, steps)
+	_, err = g.adoptPathKeys(pathSecret, steps)
 	return err
 }

@@ -1,5 +1,12 @@
 package ciphersuite
 
+import (
+	"bytes"
+	"slices"
+
+	"korvel.example/korvel/mls/ciphersuite/internal/curve25519"
+)
+
 // dhGroup is the Diffie-Hellman group of a DHKEM (RFC 9180 section 4.1).
 type dhGroup interface {
 	kemID() byte
@@ -58,6 +65,22 @@ func (s *Suite) DerivePublicKey(private []byte) ([]byte, error) {
 		return nil, err
 	}
 	return s.group.derivePublicKeys([][]byte{private})[0], nil
+}
+
+// MatchKeyPairs reports whether each pair has the HPKE public key of its private key.
+// With X25519 that takes less time than deriving the public keys.
+func (s *Suite) MatchKeyPairs(pairs []KeyPair) bool {
+	privateKeys, publicKeys := make([][]byte, len(pairs)), make([][]byte, len(pairs))
+	for i, pair := range pairs {
+		if s.group.validatePrivateKey(pair.Private) != nil || s.group.validatePublicKey(pair.Public) != nil {
+			return false
+		}
+		privateKeys[i], publicKeys[i] = pair.Private, pair.Public
+	}
+	if _, isX25519 := s.group.(x25519Group); isX25519 {
+		return curve25519.MatchPublicKeys(privateKeys, publicKeys)
+	}
+	return slices.EqualFunc(s.group.derivePublicKeys(privateKeys), publicKeys, bytes.Equal)
 }
 
 // ValidatePublicKey returns ErrInvalidPublicKey unless public is a canonically

@@ -101,6 +101,23 @@ func generateRecipients(s *Suite, count int) (keys []KeyPair, recipients []Recip
 	return keys, recipients
 }
 
+func TestKeyPairsMatchOnlyTheirOwnPublicKeys(t *testing.T) {
+	runForEachSuite(t, func(t *testing.T, s *Suite) {
+		pairs, _ := generateRecipients(s, 9)
+		if !s.MatchKeyPairs(pairs) || !s.MatchKeyPairs(nil) {
+			t.Error("valid key pairs do not match")
+		}
+		last := pairs[8]
+		highBitInverted := bytes.Clone(last.Public)
+		highBitInverted[len(last.Public)-1] ^= 0x80
+		for _, invalid := range []KeyPair{{Private: last.Private, Public: pairs[0].Public}, {Private: last.Private, Public: highBitInverted}, {Private: last.Private}, {Public: last.Public}} {
+			if pairs[8] = invalid; s.MatchKeyPairs(pairs) {
+				t.Errorf("private key %x matches public key %x", invalid.Private, invalid.Public)
+			}
+		}
+	})
+}
+
 func TestLowOrderPointsAreRejected(t *testing.T) {
 	for _, point := range curve25519Constants.lowOrder {
 		var shared x25519.Key

@@ -8,6 +8,7 @@
 package curve25519
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"slices"
 
@@ -19,6 +20,7 @@ const Size = 32
 
 type implementation interface {
 	derivePublicKeys(out, scalars [][]byte)
+	matchPublicKeys(scalars, points [][]byte) bool
 	computeSharedSecrets(out, scalars, points [][]byte)
 	deriveVerificationKey(seed []byte) []byte
 	sign(seed, public, message []byte) []byte
@@ -34,6 +36,9 @@ func DerivePublicKeys(scalars [][]byte) [][]byte {
 	selected.derivePublicKeys(out, scalars)
 	return out
 }
+
+// MatchPublicKeys reports whether points, which must be canonical, is the result of DerivePublicKeys.
+func MatchPublicKeys(scalars, points [][]byte) bool { return selected.matchPublicKeys(scalars, points) }
 
 // ComputeSharedSecrets returns X25519(scalars[i], points[i]) for each i. The
 // result for a point of low order is zero.
@@ -64,6 +69,12 @@ func (portable) derivePublicKeys(out, scalars [][]byte) {
 	for i, scalar := range scalars {
 		x25519.KeyGen((*x25519.Key)(out[i]), (*x25519.Key)(scalar))
 	}
+}
+
+func (p portable) matchPublicKeys(scalars, points [][]byte) bool {
+	derived := allocateResults(len(scalars))
+	p.derivePublicKeys(derived, scalars)
+	return slices.EqualFunc(derived, points, bytes.Equal)
 }
 
 func (portable) computeSharedSecrets(out, scalars, points [][]byte) {

@@ -46,12 +46,29 @@ func listBoundaryEncodings() (encodings [][]byte) {
 	return encodings
 }
 
+func checkPublicKeyMatch(t *testing.T, candidate implementation, scalars, publicKeys [][]byte) {
+	t.Helper()
+	if !candidate.matchPublicKeys(scalars, publicKeys) {
+		t.Fatalf("%T: scalars %x do not match their public keys", candidate, scalars)
+	}
+	if len(scalars) == 0 {
+		return
+	}
+	index, bit := int(publicKeys[0][0])%len(scalars), publicKeys[0][1]%255
+	modified := slices.Clone(publicKeys)
+	modified[index] = bytes.Clone(modified[index])
+	if modified[index][bit/8] ^= 1 << (bit % 8); candidate.matchPublicKeys(scalars, modified) {
+		t.Fatalf("%T: scalars %x match after inverting bit %d of public key %d", candidate, scalars, bit, index)
+	}
+}
+
 func checkX25519(t *testing.T, scalars, points [][]byte) {
 	t.Helper()
 	for _, candidate := range listImplementations() {
 		publicKeys, secrets := allocateResults(len(scalars)), allocateResults(len(scalars))
 		candidate.derivePublicKeys(publicKeys, scalars)
 		candidate.computeSharedSecrets(secrets, scalars, points)
+		checkPublicKeyMatch(t, candidate, scalars, publicKeys)
 		for i := range scalars {
 			private, _ := ecdh.X25519().NewPrivateKey(scalars[i])
 			point, _ := ecdh.X25519().NewPublicKey(points[i])

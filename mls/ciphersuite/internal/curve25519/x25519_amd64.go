@@ -2,7 +2,11 @@
 
 package curve25519
 
-import "slices"
+import (
+	"slices"
+
+	"filippo.io/edwards25519/field"
+)
 
 // Up to this many packed or scalar ladders take less time than one ladder in all lanes.
 const (
@@ -76,10 +80,27 @@ func appendLaneProducts(dst []fraction, scalars, points [][]byte) []fraction {
 	return appendFractions(dst, &state.x2, &state.z2, len(scalars))
 }
 
-// derivePublicKeys multiplies on the equivalent Edwards curve, where a table
-// applies, and maps the result to u = (1 + y) / (1 - y).
 func (vectorised) derivePublicKeys(out, scalars [][]byte) {
-	results := slices.Grow(make([]fraction, 0, maxLaneCount), len(out))
+	encodeQuotients(out, appendBaseProducts(make([]fraction, 0, maxLaneCount), scalars))
+}
+
+// matchPublicKeys multiplies each point by the denominator, which saves the inversion.
+func (vectorised) matchPublicKeys(scalars, points [][]byte) bool {
+	isEqual := 1
+	for i, product := range appendBaseProducts(make([]fraction, 0, maxLaneCount), scalars) {
+		point, err := new(field.Element).SetBytes(points[i])
+		if err != nil {
+			return false
+		}
+		isEqual &= product.numerator.Equal(point.Multiply(point, &product.denominator))
+	}
+	return isEqual == 1
+}
+
+// appendBaseProducts multiplies on the equivalent Edwards curve, where a table
+// applies, and maps the result to u = (1 + y) / (1 - y).
+func appendBaseProducts(dst []fraction, scalars [][]byte) []fraction {
+	dst = slices.Grow(dst, len(scalars))
 	for batch := range slices.Chunk(scalars, laneCount) {
 		var clamped [maxLaneCount][Size]byte
 		for lane, scalar := range batch {
@@ -87,7 +108,7 @@ func (vectorised) derivePublicKeys(out, scalars [][]byte) {
 		}
 		products := multiplyBase(clamped[:len(batch)])
 		addAndSubtractVectors(&products.x, &products.t, &products.z, &products.y)
-		results = appendFractions(results, &products.x, &products.t, len(batch))
+		dst = appendFractions(dst, &products.x, &products.t, len(batch))
 	}
-	encodeQuotients(out, results)
+	return dst
 }
