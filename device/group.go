@@ -175,7 +175,8 @@ type group struct {
 	// stateMutex is held during computation, never during a network call. It precedes mutex.
 	stateMutex sync.Mutex
 	state      groupState
-	isCached   bool
+	// isCached reports an entry in stateCache, and isReused a use since that entry was appended.
+	isCached, isReused bool
 
 	mutex sync.Mutex
 	view  groupView

@@ -16,7 +16,7 @@ import (
 const (
 	// maxInlineLeaves is the largest tree that is stored whole with each change.
 	maxInlineLeaves = 8
-	chunkBytes      = 16 << 10
+	chunkBytes      = 4 << 10
 )
 
 // storedTree describes a tree in the store: a snapshot in chunks, which load on demand, and deltas.
@@ -83,7 +83,7 @@ type stateCache struct {
 
 // cacheState lists g, whose stateMutex is held, and unloads old states beyond MaxLoadedGroups.
 func (g *group) cacheState() {
-	if g.isCached || g.state.mls == nil || g.device.writer == nil {
+	if g.isReused = g.isCached; g.isCached || g.state.mls == nil || g.device.writer == nil {
 		return
 	}
 	c := &g.device.stateCache
@@ -100,12 +100,18 @@ func (g *group) cacheState() {
 }
 
 // tryUnload frees the state unless it is in use. staysListed reports that stateCache keeps its entry.
+// Otherwise a state that was used since its last turn is kept, so that a burst over many groups does
+// not evict the busy ones.
 func (g *group) tryUnload(staysListed bool) bool {
 	if g.device.writer == nil || !g.stateMutex.TryLock() {
 		return false
 	}
 	defer g.stateMutex.Unlock()
 	if g.state.pendingCommit != nil || g.state.proposed != nil {
+		return false
+	}
+	if g.isReused && !staysListed && g.state.mls != nil {
+		g.isReused = false
 		return false
 	}
 	g.state, g.isCached = groupState{}, staysListed && g.isCached

@@ -5,6 +5,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -89,6 +90,44 @@ func TestStoredTreeGrowsAndShrinks(t *testing.T) {
 	}
 	h.requireSuccess(follower.RemoveMembers(h.ctx, group, users...))
 	h.requireDelivery(group, h.reopenDevice(follower, follower.Config.Store), h.reopenDevice(committer, committer.Config.Store))
+}
+
+// readCountingStore counts the reads of one group's state.
+type readCountingStore struct {
+	store.Store
+	key       atomic.Value
+	readCount atomic.Int64
+}
+
+func (s *readCountingStore) Get(key string) ([]byte, error) {
+	if key == s.key.Load() {
+		s.readCount.Add(1)
+	}
+	return s.Store.Get(key)
+}
+
+func TestBusyGroupStaysLoadedWhileOthersAreEvicted(t *testing.T) {
+	h, disk := newHarness(t), &readCountingStore{Store: store.NewMemory()}
+	member := h.enrolUser(withStore(disk), func(config *device.Config) { config.MaxLoadedGroups = 4 })
+	var groups []device.GroupID
+	for range 20 {
+		group, err := member.CreateGroup(h.ctx)
+		h.requireNoError(err)
+		groups = append(groups, group)
+	}
+	member.Disconnect()
+	countLoads := func(group device.GroupID) int64 {
+		disk.key.Store("state/" + group.String())
+		for _, other := range groups {
+			h.requireSuccess(member.GetGroup(groups[0]))
+			h.requireSuccess(member.GetGroup(other))
+		}
+		return disk.readCount.Swap(0)
+	}
+	countLoads(groups[0])
+	if busyCount, idleCount := countLoads(groups[0]), countLoads(groups[10]); busyCount != 0 || idleCount != 1 {
+		t.Errorf("the busy group was loaded %d times and an idle one %d times, expected 0 and 1", busyCount, idleCount)
+	}
 }
 
 func TestDerivationEpochsAreDeletedAfterRevocations(t *testing.T) {
