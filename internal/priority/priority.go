@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"runtime"
 	"sync"
+	"time"
 )
 
 // getStarterQueue leads to a goroutine that keeps one thread, and its priority, for the life of the
@@ -30,6 +31,16 @@ func runOnStarterThread(call func() error) error {
 
 // StartCommand is command.Start at the priority that this process had before SetNiceIncrement.
 func StartCommand(command *exec.Cmd) error { return runOnStarterThread(command.Start) }
+
+// StartCommandWithTimerSlack is StartCommand for a process whose sleeps may last up to slack longer.
+// Only Linux applies slack.
+func StartCommandWithTimerSlack(command *exec.Cmd, slack time.Duration) error {
+	return runOnStarterThread(func() error {
+		setTimerSlack(slack)
+		defer setTimerSlack(0)
+		return command.Start()
+	})
+}
 
 // SetNiceIncrement sets the nice value of this process, or of one that it started, to its original
 // plus increment. It does nothing except on Linux, where each thread has a value of its own.

@@ -3,8 +3,10 @@ package priority
 import (
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // getNiceValue reads the calling thread's value if threadID is zero.
@@ -45,4 +47,9 @@ func reniceOtherThreads(processID, increment int) error {
 		}
 	}
 	return nil
+}
+
+// setTimerSlack sets the value of the calling thread, which its children inherit. Zero restores the default.
+func setTimerSlack(slack time.Duration) {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // A refusal costs only CPU time.
 }

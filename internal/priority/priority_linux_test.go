@@ -1,9 +1,12 @@
 package priority
 
 import (
+	"errors"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
+	"time"
 )
 
 func readNiceValue(t *testing.T, threadID int) int {
@@ -27,5 +30,22 @@ func TestChildKeepsTheOriginalPriority(t *testing.T) {
 	t.Cleanup(func() { _ = child.Wait() })
 	if own, inherited := readNiceValue(t, 0), readNiceValue(t, child.Process.Pid); own != min(original+3, maxNiceValue) || inherited != original {
 		t.Errorf("nice values are %d here and %d in the child, expected %d and %d", own, inherited, original+3, original)
+	}
+}
+
+func TestTimerSlackAppliesToOneChild(t *testing.T) {
+	readSlack := func(start func(*exec.Cmd) error) string {
+		var output strings.Builder
+		child := exec.CommandContext(t.Context(), "cat", "/proc/self/timerslack_ns")
+		child.Stdout = &output
+		if err := errors.Join(start(child), child.Wait()); err != nil {
+			t.Skip("the kernel does not report timer slack:", err)
+		}
+		return output.String()
+	}
+	original := readSlack(StartCommand)
+	changed := readSlack(func(child *exec.Cmd) error { return StartCommandWithTimerSlack(child, 3*time.Millisecond) })
+	if restored := readSlack(StartCommand); changed != "3000000\n" || restored != original {
+		t.Errorf("timer slack is %q and then %q, expected 3000000 and %q", changed, restored, original)
 	}
 }

@@ -17,7 +17,12 @@ import (
 	"korvel.example/korvel/internal/sim/observe"
 )
 
-const stopTimeout = 30 * time.Second
+const (
+	stopTimeout = 30 * time.Second
+	// timerSlack slows the Go runtime's monitor thread, which otherwise polls every 20 µs after each
+	// wake-up and takes an eighth of a sibling's CPU time. See journal/one-machine.md.
+	timerSlack = time.Millisecond
+)
 
 // Process is a running sibling. Its methods are safe for concurrent use.
 type Process struct {
@@ -48,7 +53,7 @@ func Start(ctx context.Context, config Config, logFile *os.File, sink observe.Si
 	output, outputErr := command.StdoutPipe()
 	p := &Process{command: command, exited: make(chan struct{}), uptime: &history.Interval{Start: history.GetTime()}}
 	if err = errors.Join(inputErr, outputErr); err == nil {
-		err = priority.StartCommand(command)
+		err = priority.StartCommandWithTimerSlack(command, timerSlack)
 	}
 	if entryWriter.Close(); err != nil {
 		return nil, errors.Join(err, entryReader.Close())
