@@ -1,11 +1,13 @@
 package device
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/device/internal/backoff"
@@ -41,10 +43,24 @@ type commitPlan struct {
 	isObsolete func(groupView) bool
 }
 
-// attemptResult is the outcome of one submission. With neither field set, try again.
+// canPropose reports that an Update proposal in another member's commit has the effect of p.
+func (p commitPlan) canPropose() bool {
+	return len(p.add)+len(p.remove)+len(p.replace) == 0 && !p.needsPath
+}
+
+// ownProposal is an Update proposal of this device.
+type ownProposal struct {
+	body      []byte
+	operation *virtualclient.Operation
+	// position is set when the device applies a commit that covers the proposal.
+	position atomic.Pointer[Position]
+}
+
+// attemptResult is the outcome of one submission. Unless accepted is set, try again.
 type attemptResult struct {
 	accepted Position
 	conflict *korvelv1.Conflict
+	proposal *ownProposal
 }
 
 // submission is a handshake message that is ready to be sent.
@@ -53,6 +69,7 @@ type submission struct {
 	observation   Observation
 	operation     *virtualclient.Operation
 	heldProposals [][]byte
+	proposal      *ownProposal
 	// revocationCount is that of the new own leaf.
 	revocationCount uint64
 }
@@ -70,6 +87,7 @@ func (g *group) commit(ctx context.Context, plan commitPlan) (Position, error) {
 func (g *group) submitUntilAccepted(ctx context.Context, plan commitPlan, prepareState func(context.Context) error) (Position, error) {
 	defer g.schedule()
 	var result attemptResult
+	var proposals []*ownProposal
 	for attemptCount := 1; ; attemptCount++ {
 		ctx := ctx
 		if result.conflict.GetReservedMs() > 0 {
@@ -79,7 +97,14 @@ func (g *group) submitUntilAccepted(ctx context.Context, plan commitPlan, prepar
 		if err != nil || plan.isObsolete != nil && plan.isObsolete(g.getView()) {
 			return Position{}, err
 		}
-		if result, err = g.attemptCommit(ctx, plan, result.conflict); isAnyError(err, ErrNotMember, ErrAlreadyMember) && attemptCount == 1 {
+		for _, proposal := range proposals {
+			if position := proposal.position.Load(); position != nil {
+				return *position, nil
+			}
+		}
+		if result, err = g.attemptCommit(ctx, plan, result.conflict); result.proposal != nil {
+			proposals = append(proposals, result.proposal)
+		} else if isAnyError(err, ErrNotMember, ErrAlreadyMember) && attemptCount == 1 {
 			// The state may be behind, or the leaf evicted.
 			err = g.sync(ctx)
 		}
@@ -154,7 +179,7 @@ func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Confl
 	if conflict.GetEpoch() != t.epoch {
 		conflict = nil
 	}
-	if conflict.GetSubmitProposal() && generation.revocationCount > t.revocationCount {
+	if conflict.GetSubmitProposal() && (plan.canPropose() || generation.revocationCount > t.revocationCount) {
 		return t.prepareUpdateProposal(generation)
 	}
 	var held [][]byte
@@ -173,7 +198,7 @@ func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Confl
 		return nil, err
 	}
 	prepared := newCommitSubmission(committed, t.sequence, generation)
-	prepared.heldProposals = held
+	prepared.heldProposals, prepared.request.GetCommit().CanPropose = held, plan.canPropose()
 	t.pendingCommit = &pendingCommit{prepared.observation.Commit, committed.Group, committed.Summary, committed.Operation}
 	return prepared, nil
 }
@@ -240,13 +265,24 @@ func (t *transaction) prepareUpdateProposal(generation generation) (*submission,
 	if err != nil {
 		return nil, err
 	}
-	t.proposed = append(slices.Clip(t.proposed), proposed.Operation)
-	request := &korvelv1.ProposeUpdateRequest{Proposal: proposed.Message.Marshal(), AfterSequence: t.sequence}
+	proposal := &ownProposal{body: proposed.Message.Marshal(), operation: proposed.Operation}
+	t.proposed = append(slices.Clip(t.proposed), proposal)
+	request := &korvelv1.ProposeUpdateRequest{Proposal: proposal.body, AfterSequence: t.sequence}
 	return &submission{
 		request:         &korvelv1.Request{Body: &korvelv1.Request_ProposeUpdate{ProposeUpdate: request}},
 		observation:     Observation{Epoch: t.epoch, Commit: request.Proposal},
+		proposal:        proposal,
 		revocationCount: generation.revocationCount,
 	}, nil
+}
+
+// markCoveredProposals sets the position of each own proposal that the commit in record covers.
+func (t *transaction) markCoveredProposals(record *korvelv1.Record) {
+	for _, proposal := range t.proposed {
+		if slices.ContainsFunc(record.Proposals, func(body []byte) bool { return bytes.Equal(body, proposal.body) }) {
+			proposal.position.Store(&Position{record.Sequence, record.Epoch})
+		}
+	}
 }
 
 func newCommitSubmission(committed *virtualclient.Committed, afterSequence uint64, generation generation) *submission {
@@ -280,7 +316,7 @@ func (g *group) submit(ctx context.Context, prepared *submission) (attemptResult
 	if conflict := reply.GetConflict(); reply.GetSequence() == 0 {
 		d.consumeOperation(prepared.operation)
 		g.enqueue(conflict.GetHeadSequence(), conflict.GetRecords(), math.MaxInt)
-		return attemptResult{conflict: conflict}, nil
+		return attemptResult{conflict: conflict, proposal: prepared.proposal}, nil
 	}
 	g.updateView(func(view *groupView) {
 		view.acceptedCount = max(view.acceptedCount, prepared.revocationCount)

@@ -19,7 +19,8 @@ const maxClaimsPerUser = 4
 type Change struct {
 	Add    []*KeyPackage
 	Remove []string
-	// UpdateLeaf gives an update path to a commit that only adds. Every other commit has one.
+	// UpdateLeaf gives an update path to a commit that only adds. Every other commit has one. By
+	// itself it is Device.UpdateLeaf, but never shares another member's commit.
 	UpdateLeaf bool
 }
 
@@ -138,7 +139,8 @@ func (d *Device) RemoveMembers(ctx context.Context, id GroupID, users ...string)
 	return d.Commit(ctx, id, Change{Remove: users})
 }
 
-// UpdateLeaf replaces the keys of the user's leaf and of its path.
+// UpdateLeaf replaces the keys of the user's leaf and of its path. If many updates are waiting in the
+// group, another member's commit may carry this one, and the Position is then that commit's.
 func (d *Device) UpdateLeaf(ctx context.Context, id GroupID) (Position, error) {
 	return d.Commit(ctx, id, Change{})
 }

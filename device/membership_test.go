@@ -1,13 +1,18 @@
 package device_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/internal/sim/link"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -183,4 +188,35 @@ func TestRemoveAndAddCannotLowerTheCredentialEpoch(t *testing.T) {
 	if korvelv1.GetErrorCode(err) != korvelv1.Error_INVALID_ARGUMENT {
 		t.Errorf("the service returned %v, expected INVALID_ARGUMENT", err)
 	}
+}
+
+func TestConcurrentUpdatesEachReplaceTheirLeaf(t *testing.T) {
+	h := newHarness(t)
+	members := make([]*fixture.Device, 12)
+	for index := range members {
+		members[index] = h.enrolUser(func(config *device.Config) {
+			config.Client = h.Dial(transport.Config{DialContext: link.New(100*time.Millisecond, 50).DialContext})
+		})
+	}
+	sibling := h.linkDevice(members[0])
+	group := h.createGroup(members[0], members[1:]...)
+	getLeafKey := func(d *fixture.Device) ([]byte, error) {
+		secrets, err := d.ExportSecrets()
+		if err != nil {
+			return nil, err
+		}
+		leaf, err := secrets.Groups[group].Group.OwnLeaf()
+		return leaf.EncryptionKey, err
+	}
+	h.requireNoError(fixture.RunParallel(h.ctx, len(members), func(ctx context.Context, index int) error {
+		oldKey, oldErr := getLeafKey(members[index])
+		position, err := members[index].UpdateLeaf(ctx, group)
+		newKey, newErr := getLeafKey(members[index])
+		if position.Sequence == 0 || bytes.Equal(oldKey, newKey) {
+			t.Errorf("member %d: position is %+v, and the leaf key changed from %x to %x", index, position, oldKey, newKey)
+		}
+		return errors.Join(oldErr, err, newErr)
+	}))
+	h.requireNoError(sibling.SyncGroup(h.ctx, group))
+	h.requireDelivery(group, sibling, members...)
 }

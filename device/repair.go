@@ -3,6 +3,7 @@ package device
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"korvel.example/korvel/device/internal/backoff"
@@ -24,11 +25,12 @@ const (
 	replacementTimeout = 2 * time.Minute
 )
 
-// dropStateAfterMalformedCommit handles a commit that failed with cause.
-func (t *transaction) dropStateAfterMalformedCommit(record *korvelv1.Record, cause error) {
+// applyMalformedCommit reports a commit that failed with cause, and drops the state.
+func (t *transaction) applyMalformedCommit(record *korvelv1.Record, cause error) {
+	t.addEvent(EventMalformedCommit, record, nil)
 	switch {
-	case record.User == t.group.device.User():
-		// Only siblings derive the sender's keys, so the other members may have accepted the commit.
+	case record.User == t.group.device.User() || t.coversOwnUpdate(record):
+		// Only siblings derive the keys of the user's leaf, so the other members may have accepted the commit.
 		t.dropState(statusLost, t.scaleByMembers(repairDelayPerMember))
 	case isSecretDefect(cause):
 		t.dropState(statusLost, t.scaleByMembers(repairDelayPerMember))
@@ -36,6 +38,13 @@ func (t *transaction) dropStateAfterMalformedCommit(record *korvelv1.Record, cau
 	default:
 		t.dropState(statusLost, t.scaleByMembers(resyncDelayPerMember))
 	}
+}
+
+func (t *transaction) coversOwnUpdate(record *korvelv1.Record) bool {
+	proposals, _ := parseMessages(record.Proposals) // The service has parsed them.
+	return slices.ContainsFunc(proposals, func(proposal *mls.Message) bool {
+		return proposal.Public != nil && mls.LeafIndex(proposal.Public.Sender.Index) == t.mls.OwnIndex()
+	})
 }
 
 // malformedWelcomeError is a secret defect in the Welcome of epoch.

@@ -61,7 +61,7 @@ func (d *Device) Send(ctx context.Context, id GroupID, plaintext []byte) (Positi
 func (g *group) attemptSend(ctx context.Context, plaintext []byte) (position Position, err error) {
 	d, request := g.device, &korvelv1.SendRequest{}
 	err = g.updateActive(func(t *transaction) error {
-		if t.revocationCount < d.account.revocationCount.Load() || t.repairTime != 0 {
+		if t.revocationCount < d.account.revocationCount.Load() || t.repairTime != 0 || len(t.proposed) > 0 {
 			return errCommitFirst
 		}
 		// The sending key is retained: if a sibling's message takes this generation, it decrypts that.

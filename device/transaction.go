@@ -44,7 +44,7 @@ type groupState struct {
 	// processed like a sibling's.
 	pendingCommit *pendingCommit
 	// proposed holds the own Update proposals, which may be committed until the epoch ends.
-	proposed []*virtualclient.Operation
+	proposed []*ownProposal
 	tree     *storedTree
 }
 
@@ -163,7 +163,9 @@ func (t *transaction) scaleByMembers(delay time.Duration) time.Duration {
 
 // enterEpoch adopts next. ownLeaf is nil if the own leaf did not change.
 func (t *transaction) enterEpoch(next *mls.Group, ownLeaf *mls.LeafNode, operation *virtualclient.Operation) {
-	t.operations = append(t.operations, t.proposed...)
+	for _, proposal := range t.proposed {
+		t.operations = append(t.operations, proposal.operation)
+	}
 	t.mls, t.proposals, t.pendingCommit, t.proposed = next, nil, nil, nil
 	t.status, t.epoch, t.memberCount, t.repairTime = statusActive, next.Epoch(), uint32(next.Tree().MemberCount()), 0
 	t.removeSentMessages(func(sent *storepb.SentMessage) bool { return sent.Epoch+korvelv1.MessageEpochWindow < t.epoch })
@@ -285,8 +287,7 @@ func (t *transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool
 		t.dropState(statusLost, 0)
 	default:
 		d.config.Logger.Warn("malformed commit", "group", t.group.id, "sequence", record.Sequence, "error", err)
-		t.addEvent(EventMalformedCommit, record, nil)
-		t.dropStateAfterMalformedCommit(record, err)
+		t.applyMalformedCommit(record, err)
 	}
 	t.epoch = max(t.epoch, record.Epoch+1)
 	return nil
@@ -335,6 +336,7 @@ func (t *transaction) adoptCommit(record *korvelv1.Record, processed virtualclie
 		// I4: no message of an earlier epoch follows a refresh or a removal.
 		next = next.DropPastEpochs()
 	}
+	t.markCoveredProposals(record)
 	t.enterEpoch(next, ownLeaf, processed.Operation)
 	t.verifyExternalKey(record.ExternalPub)
 	isRefresh := t.revocationCount > previousCount

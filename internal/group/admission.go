@@ -118,6 +118,8 @@ type Admission struct {
 	Next    *Epoch
 	// Joins must be recorded by their accounts before Command is proposed (I5).
 	Joins []*servicepb.PrepareJoin
+	// Proposers lists the users whose held proposals the commit covers.
+	Proposers []string
 	// removedByService holds the users whose Remove is a proposal of the service.
 	removedByService map[string]bool
 }

@@ -124,7 +124,17 @@ type HeldProposal struct {
 	reference string
 }
 
-// AdmitUpdate validates an Update proposal that refreshes its sender's leaf.
+// HeldProposals is a set of proposals, keyed by reference.
+type HeldProposals map[string]*HeldProposal
+
+func (h *HeldProposals) add(proposal *HeldProposal) {
+	if *h == nil {
+		*h = HeldProposals{}
+	}
+	(*h)[proposal.reference] = proposal
+}
+
+// AdmitUpdate validates an Update proposal.
 func AdmitUpdate(epoch *Epoch, h *Handshake) (*HeldProposal, error) {
 	verified, err := epoch.Public.VerifyProposal(h.message)
 	if err != nil {
@@ -134,25 +144,24 @@ func AdmitUpdate(epoch *Epoch, h *Handshake) (*HeldProposal, error) {
 	if err := checkSigner("the proposer", leaf, h.User); err != nil {
 		return nil, err
 	}
-	if !parseCredential(h.newLeaf.Credential).Refreshes(parseCredential(leaf.Credential)) {
-		return nil, newInvalidError("proposal does not raise the revocation count of its leaf")
-	}
 	record := &korvelv1.Record{Kind: korvelv1.Record_PROPOSAL, Epoch: h.Epoch, User: h.User, Body: h.encoded}
 	return &HeldProposal{Record: record, message: h.message, reference: string(verified.Reference)}, nil
 }
 
 // AdmitCommit validates a commit of epoch. It may refer to the proposals of removals and to held
-// proposals, which are keyed by reference. It returns ErrConflict if it refers to another one,
-// since a previous leader may have held it. The caller completes the result with SettleRemovals.
-func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.Removal, held map[string]*HeldProposal) (*Admission, error) {
+// proposals. It returns ErrConflict if it refers to another one, since a previous leader may have
+// held it. The caller completes the result with SettleRemovals.
+func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.Removal, held HeldProposals) (*Admission, error) {
 	if err := checkPathSize(h.message.Public.Commit.Path, epoch.Public.Tree().MemberCount()); err != nil {
 		return nil, err
 	}
 	record := &korvelv1.Record{Kind: korvelv1.Record_COMMIT, Epoch: h.Epoch, User: h.User, Body: h.encoded}
 	var proposals []*mls.Message
+	var proposers []string
 	for _, entry := range h.message.Public.Commit.Proposals {
 		if proposal := held[string(entry.Reference)]; proposal != nil {
 			proposals, record.Proposals = append(proposals, proposal.message), append(record.Proposals, proposal.Record.Body)
+			proposers = append(proposers, proposal.Record.User)
 		}
 	}
 	for _, removal := range removals {
@@ -182,6 +191,7 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 		return nil, err
 	}
 	record.Body, admission.Command.LeafReferences = extractLeaves(record.Body, summary.Added, admission.Command.Tree)
+	admission.Proposers = proposers
 	admission.addChanges(summary)
 	return admission, admission.addWelcome(h.request.Welcome)
 }

@@ -15,15 +15,19 @@ const (
 // CommitQueue lets the users whose ordinary commits lost an epoch of one group retry one at a time,
 // in order of arrival. A user's first turn only keeps the other losers waiting, so that an unused one
 // delays no new commit. Its further turns exclude all ordinary commits and double in length, up to
-// maxTermDoublings times. Refreshes ignore the queue. Like [Schedule], it is soft state of the
-// leader, and the caller serializes its methods.
+// maxTermDoublings times. Many waiting leaf updates share one turn, as Update proposals. Refreshes
+// ignore the queue. Like [Schedule], it is soft state of the leader, and the caller serializes its methods.
 type CommitQueue struct {
 	// Version changes when a waiting request may have a new Turn.
 	Version uint64
+	// Held has the proposals that this epoch's turns were given.
+	Held HeldProposals
 
 	memberCount int
 	committers  []*committer
 	holder      *committer
+	// collectionEnd is not zero while the queue waits for invited proposals.
+	collectionEnd time.Time
 }
 
 type committer struct {
@@ -31,13 +35,18 @@ type committer struct {
 	// requestCount is the number of the user's requests between Enter and Exit.
 	requestCount, turnCount int
 	// deadline ends the holder's turn, and the position of another user without a request.
-	deadline time.Time
+	deadline        time.Time
+	canPropose      bool
+	invitationCount int
+	// isInvited lasts until the user's next request. It and proposal refer to the current epoch.
+	isInvited bool
+	proposal  *HeldProposal
 }
 
 // Excludes reports whether an ordinary commit of user must wait for its turn.
 func (q *CommitQueue) Excludes(user string, now time.Time) bool {
 	q.advanceTurn(now)
-	return q.holder != nil && q.holder.turnCount > 1 && q.holder.user != user
+	return !q.collectionEnd.IsZero() || q.holder != nil && q.holder.turnCount > 1 && q.holder.user != user
 }
 
 // IsIdle reports whether the queue holds no state that needs to be kept.
@@ -46,14 +55,18 @@ func (q *CommitQueue) IsIdle(now time.Time) bool {
 	return len(q.committers) == 0
 }
 
-// Enter queues a request, which must later call Exit.
-func (q *CommitQueue) Enter(user string, memberCount int, now time.Time) {
+// Enter queues a request, which must later call Exit. proposal is the request's Update, if it is for the
+// current epoch.
+func (q *CommitQueue) Enter(request *Handshake, proposal *HeldProposal, memberCount int, now time.Time) {
 	q.memberCount = memberCount
 	q.advanceTurn(now)
-	c := q.findCommitter(user)
+	c := q.findCommitter(request.User)
 	if c == nil {
-		c = &committer{user: user}
+		c = &committer{user: request.User}
 		q.committers = append(q.committers, c)
+	}
+	if c.canPropose = !request.IsCommit() || request.request.CanPropose; c.isInvited {
+		q.collectProposal(c, proposal, now)
 	}
 	if c.requestCount++; c == q.holder && c.turnCount == 1 {
 		q.grantTurn(c, now)
@@ -71,14 +84,22 @@ func (q *CommitQueue) Exit(user string, now time.Time) {
 
 // Poll returns the turn of a user who has entered. It is zero once the user has left the queue.
 func (q *CommitQueue) Poll(user string, now time.Time) Turn {
-	switch q.advanceTurn(now); {
-	case q.holder == nil || q.findCommitter(user) == nil:
+	q.advanceTurn(now)
+	switch c := q.findCommitter(user); {
+	case c == nil:
 		return Turn{}
-	case q.holder.user == user:
-		return Turn{ReservedFor: q.holder.deadline.Sub(now)}
+	case c == q.holder:
+		return Turn{ReservedFor: c.deadline.Sub(now), Proposals: q.handOverProposals()}
+	case q.holder != nil:
+		return Turn{PollAt: q.holder.deadline}
+	case c.isInvited:
+		return Turn{SubmitProposal: true}
 	}
-	return Turn{PollAt: q.holder.deadline}
+	return Turn{PollAt: q.collectionEnd}
 }
+
+// HasUser reports whether user has a position.
+func (q *CommitQueue) HasUser(user string) bool { return q.findCommitter(user) != nil }
 
 // RemoveUser ends the turn and the position of a user whose commit needs no further attempt.
 func (q *CommitQueue) RemoveUser(user string) {
@@ -99,7 +120,11 @@ func (q *CommitQueue) advanceTurn(now time.Time) {
 		expired.deadline, q.committers = expired.deadline.Add(positionLifetime), append(q.committers, expired)
 	}
 	q.committers = slices.DeleteFunc(q.committers, func(c *committer) bool { return c.requestCount == 0 && !now.Before(c.deadline) })
-	if index := slices.IndexFunc(q.committers, func(c *committer) bool { return c.requestCount > 0 }); index >= 0 {
+	if q.advanceCollection(now) {
+		return
+	}
+	index := slices.IndexFunc(q.committers, func(c *committer) bool { return c.requestCount > 0 })
+	if index >= 0 && !q.startCollection(q.committers[index], now) {
 		q.grantTurn(q.committers[index], now)
 	}
 }

@@ -82,8 +82,8 @@ type quotaUsage struct {
 type Schedule struct {
 	// Version changes when a waiting request may have a new Turn.
 	Version uint64
-	// Held has the proposals that this epoch's reservations were given, by reference.
-	Held map[string]*HeldProposal
+	// Held has the proposals that this epoch's reservations were given.
+	Held HeldProposals
 
 	memberCount     int
 	queue           []*waiter
@@ -173,12 +173,9 @@ func (s *Schedule) Poll(user string, now time.Time) Turn {
 }
 
 func (s *Schedule) handOverProposals() (records []*korvelv1.Record) {
-	if s.Held == nil {
-		s.Held = map[string]*HeldProposal{}
-	}
 	for _, w := range s.queue {
 		if w != s.holder && w.proposal != nil {
-			s.Held[w.proposal.reference] = w.proposal
+			s.Held.add(w.proposal)
 			records = append(records, w.proposal.Record)
 		}
 	}

@@ -110,7 +110,9 @@ func (c *handshakeCall) tryCommit() error {
 		return err
 	}
 	var devices map[string][]*korvelv1.Device
-	held := maps.Clone(c.coordinator.schedule.Held)
+	held := group.HeldProposals{}
+	maps.Copy(held, c.coordinator.schedule.Held)
+	maps.Copy(held, c.coordinator.queue.Held)
 	err := c.coordinator.runUnlocked(func() (err error) {
 		if err = c.admitCommit(held); err == nil {
 			devices, err = c.consultAccounts()
@@ -147,7 +149,7 @@ func (c *handshakeCall) acquireTurn() error {
 // awaitOrdinaryTurn waits only in its first call.
 func (c *handshakeCall) awaitOrdinaryTurn() group.Turn {
 	if c.ordinaryTurn == nil {
-		c.ordinaryTurn = new(c.coordinator.awaitOrdinaryTurn(c.ctx, c.caller.User, c.memberCount))
+		c.ordinaryTurn = new(c.coordinator.awaitOrdinaryTurn(c.ctx, c.handshake, c.proposal, c.memberCount))
 	}
 	return *c.ordinaryTurn
 }
@@ -160,7 +162,7 @@ func (c *handshakeCall) checkTurn() error {
 	return err
 }
 
-func (c *handshakeCall) admitCommit(held map[string]*group.HeldProposal) error {
+func (c *handshakeCall) admitCommit(held group.HeldProposals) error {
 	return c.validateInEpoch(func(epoch *group.Epoch) error {
 		admission, err := c.admitter.AdmitCommit(epoch, c.handshake, c.removals, held)
 		if err == nil {
@@ -220,6 +222,7 @@ func (c *handshakeCall) appendCommit() error {
 	if err == nil {
 		c.coordinator.epoch++
 		c.coordinator.schedule.EndEpoch(c.admission.Command.Changes)
+		c.coordinator.queue.EndEpoch(c.admission.Proposers)
 	}
 	return err
 }
@@ -275,12 +278,13 @@ func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, err
 	if !isConflict(err) {
 		return nil, err
 	}
+	if c.handshake.Epoch != c.epoch {
+		c.proposal = nil
+	}
 	var turn group.Turn
 	if refresher, isRefresh := c.findRefresher(); isRefresh {
-		arrival := group.Arrival{Refresher: refresher, IsExternal: c.handshake.IsExternal()}
-		if c.handshake.Epoch == c.epoch {
-			arrival.Proposal, arrival.IsCurrentCommit = c.proposal, c.handshake.IsCommit()
-		}
+		arrival := group.Arrival{Refresher: refresher, Proposal: c.proposal, IsExternal: c.handshake.IsExternal()}
+		arrival.IsCurrentCommit = c.handshake.Epoch == c.epoch && c.handshake.IsCommit()
 		turn = c.coordinator.awaitTurn(c.ctx, arrival, c.memberCount)
 	} else if c.expectsRetry() && !c.coordinator.schedule.Blocks(c.caller.User, time.Now()) {
 		turn = c.awaitOrdinaryTurn()
@@ -304,9 +308,11 @@ func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, err
 	return &korvelv1.CommitResponse{Conflict: conflict}, nil
 }
 
-// expectsRetry is false for a commit that a sibling's refresh or the user's removal has overtaken.
+// expectsRetry is false for a commit that a sibling's refresh or the user's removal has overtaken, and
+// for a proposal that a commit has covered.
 func (c *handshakeCall) expectsRetry() bool {
-	return c.handshake.IsCommit() && c.member.State != korvelv1.Membership_REMOVED && c.member.Sequence <= c.afterSequence
+	isPending := c.handshake.IsCommit() || c.coordinator.queue.HasUser(c.caller.User)
+	return isPending && c.member.State != korvelv1.Membership_REMOVED && c.member.Sequence <= c.afterSequence
 }
 
 func roundUpMilliseconds(duration time.Duration) uint32 {

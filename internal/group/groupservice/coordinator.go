@@ -66,6 +66,7 @@ func (c *coordinator) observeEpoch(epoch uint64) {
 	if c.epoch != epoch {
 		c.epoch = epoch
 		c.schedule.EndEpoch(nil)
+		c.queue.EndEpoch(nil)
 	}
 }
 
@@ -78,10 +79,10 @@ func (c *coordinator) awaitTurn(ctx context.Context, arrival group.Arrival, memb
 	return c.pollTurn(ctx, &c.schedule, arrival.User, group.Turn{SubmitProposal: true})
 }
 
-// awaitOrdinaryTurn queues an ordinary commit and waits for its turn, for at most maxWaitTime.
-func (c *coordinator) awaitOrdinaryTurn(ctx context.Context, user string, memberCount int) group.Turn {
-	c.queue.Enter(user, memberCount, time.Now())
-	return c.pollTurn(ctx, &c.queue, user, group.Turn{})
+// awaitOrdinaryTurn queues a request that is no refresh and waits for its turn, for at most maxWaitTime.
+func (c *coordinator) awaitOrdinaryTurn(ctx context.Context, request *group.Handshake, proposal *group.HeldProposal, memberCount int) group.Turn {
+	c.queue.Enter(request, proposal, memberCount, time.Now())
+	return c.pollTurn(ctx, &c.queue, request.User, group.Turn{})
 }
 
 type turnQueue interface {

@@ -14,9 +14,10 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// refreshLeaf follows the client protocol until the member's leaf has its latest credential.
-func (f *fixture) refreshLeaf(member *grouptest.Member, roundTrip time.Duration, canPropose bool) {
-	for conflict := (&korvelv1.Conflict{}); !bytes.Equal(grouptest.Must(member.Group.OwnLeaf()).SignatureKey, member.Leaf.SignatureKey.Public); {
+// updateLeaf follows the client protocol until the member's leaf has a new key and its latest credential.
+func (f *fixture) updateLeaf(member *grouptest.Member, roundTrip time.Duration, canPropose bool) {
+	oldKey := grouptest.Must(member.Group.OwnLeaf()).EncryptionKey
+	for conflict := (&korvelv1.Conflict{}); bytes.Equal(grouptest.Must(member.Group.OwnLeaf()).EncryptionKey, oldKey); {
 		var references []*mls.Message
 		for _, proposal := range conflict.Proposals {
 			references = append(references, grouptest.Must(mls.ParseMessage(proposal.Body)))
@@ -25,7 +26,8 @@ func (f *fixture) refreshLeaf(member *grouptest.Member, roundTrip time.Duration,
 		if conflict.SubmitProposal && canPropose {
 			request = member.BuildUpdate()
 		} else {
-			request = member.BuildCommit(references)
+			commit := member.BuildCommit(references)
+			commit.CanPropose, request = canPropose, commit
 		}
 		time.Sleep(roundTrip + time.Duration(conflict.RetryAfterMs)*time.Millisecond)
 		response := f.submitRequest(member, request)
@@ -45,7 +47,7 @@ func (f *fixture) refreshAllLeaves(getRoundTrip func(index int) time.Duration, c
 	var refreshes sync.WaitGroup
 	for index, member := range f.members {
 		member.IssueCredential(1)
-		refreshes.Go(func() { f.refreshLeaf(member, getRoundTrip(index), canPropose) })
+		refreshes.Go(func() { f.updateLeaf(member, getRoundTrip(index), canPropose) })
 	}
 	refreshes.Wait()
 	elapsed := time.Since(start)
@@ -86,7 +88,7 @@ func TestBusyGroupDoesNotStarveARefresh(t *testing.T) {
 			slow, busy, start := f.members[0], f.members[1], time.Now()
 			slow.IssueCredential(1)
 			done := make(chan struct{})
-			go func() { f.refreshLeaf(slow, roundTrip, true); close(done) }()
+			go func() { f.updateLeaf(slow, roundTrip, true); close(done) }()
 			for time.Since(start) < time.Minute {
 				select {
 				case <-done:

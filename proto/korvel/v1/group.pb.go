@@ -469,6 +469,8 @@ type CommitRequest struct {
 	Welcome          []byte `protobuf:"bytes,4,opt,name=welcome,proto3" json:"welcome,omitempty"`
 	// The sender's log cursor. A conflict returns the records after it.
 	AfterSequence uint64 `protobuf:"varint,5,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	// The commit only updates the sender's leaf, so the sender would also submit an Update proposal.
+	CanPropose    bool `protobuf:"varint,6,opt,name=can_propose,json=canPropose,proto3" json:"can_propose,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,7 +540,14 @@ func (x *CommitRequest) GetAfterSequence() uint64 {
 	return 0
 }
 
-// ProposeUpdateRequest hands the service a refreshing Update proposal to hold. The reply, a
+func (x *CommitRequest) GetCanPropose() bool {
+	if x != nil {
+		return x.CanPropose
+	}
+	return false
+}
+
+// ProposeUpdateRequest hands the service an Update proposal to hold. The reply, a
 // CommitResponse with a conflict, comes when the epoch ends or the sender gets the reservation.
 type ProposeUpdateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1632,14 +1641,16 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x12CreateGroupRequest\x12\x1d\n" +
 	"\n" +
 	"group_info\x18\x01 \x01(\fR\tgroupInfo\x12\x12\n" +
-	"\x04tree\x18\x02 \x01(\fR\x04tree\"\xb5\x01\n" +
+	"\x04tree\x18\x02 \x01(\fR\x04tree\"\xd6\x01\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1d\n" +
 	"\n" +
 	"group_info\x18\x02 \x01(\fR\tgroupInfo\x12,\n" +
 	"\x12compact_group_info\x18\x03 \x01(\fR\x10compactGroupInfo\x12\x18\n" +
 	"\awelcome\x18\x04 \x01(\fR\awelcome\x12%\n" +
-	"\x0eafter_sequence\x18\x05 \x01(\x04R\rafterSequence\"Y\n" +
+	"\x0eafter_sequence\x18\x05 \x01(\x04R\rafterSequence\x12\x1f\n" +
+	"\vcan_propose\x18\x06 \x01(\bR\n" +
+	"canPropose\"Y\n" +
 	"\x14ProposeUpdateRequest\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposal\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"]\n" +
