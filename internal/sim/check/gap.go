@@ -19,6 +19,7 @@ const (
 	GapMalformedCommit GapCause = "malformed_commit"
 	GapHijackedLeaf    GapCause = "hijacked_leaf"
 	GapExpiredJoin     GapCause = "expired_join"
+	GapCopiedStore     GapCause = "copied_store"
 	// GapUnexplained violates P7.
 	GapUnexplained GapCause = "unexplained"
 )
@@ -96,6 +97,9 @@ func (c *checker) checkGaps(stream *history.Stream) {
 		var readable []uint64
 		for _, sequence := range g.listMessages(gap.First, gap.Last) {
 			cause := findGapCause(changes, sequence, g.getRecord(sequence).Epoch)
+			if cause == GapUnexplained && c.stolenDevices[stream.Device] {
+				cause = GapCopiedStore
+			}
 			if c.GapCounts[cause]++; c.isViolated("P7", cause != GapUnexplained) {
 				readable = append(readable, sequence)
 			}

@@ -69,3 +69,11 @@ func TestGapNeedsACause(t *testing.T) {
 		}
 	}
 }
+
+func TestStolenDeviceMayLoseSecretsToItsCopy(t *testing.T) {
+	h := buildGapHistory("create message")
+	h.Revocations[0].StolenDevice = 0
+	if result := checkHistory(t, h); result.GapCounts[GapCopiedStore] != 1 || result.ViolationCounts["P7"] != 0 {
+		t.Errorf("result = %+v, expected one gap of a copied store and no violation of P7", result)
+	}
+}
