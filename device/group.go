@@ -175,8 +175,9 @@ type group struct {
 	// stateMutex is held during computation, never during a network call. It precedes mutex.
 	stateMutex sync.Mutex
 	state      groupState
-	// isCached reports an entry in stateCache, and isReused a use since that entry was appended.
-	isCached, isReused bool
+	isCached   bool
+	// isReused reports a use of the state since its entry in stateCache was appended.
+	isReused atomic.Bool
 
 	mutex sync.Mutex
 	view  groupView

@@ -83,7 +83,7 @@ type stateCache struct {
 
 // cacheState lists g, whose stateMutex is held, and unloads old states beyond MaxLoadedGroups.
 func (g *group) cacheState() {
-	if g.isReused = g.isCached; g.isCached || g.state.mls == nil || g.device.writer == nil {
+	if g.isReused.Store(g.isCached); g.isCached || g.state.mls == nil || g.device.writer == nil {
 		return
 	}
 	c := &g.device.stateCache
@@ -91,6 +91,7 @@ func (g *group) cacheState() {
 	defer c.mutex.Unlock()
 	// Two candidates per insertion let the list shrink again after busy groups have kept it long.
 	for range min(len(c.groups)+1-g.device.config.MaxLoadedGroups, 2) {
+		c.rotateReusedGroups()
 		oldest := c.groups[0]
 		if c.groups = c.groups[1:]; !oldest.tryUnload(false) {
 			c.groups = append(c.groups, oldest)
@@ -99,19 +100,21 @@ func (g *group) cacheState() {
 	g.isCached, c.groups = true, append(c.groups, g)
 }
 
+// rotateReusedGroups moves the leading groups that were used again to the end, so that a burst over
+// many groups does not evict the busy ones.
+func (c *stateCache) rotateReusedGroups() {
+	for count := 0; count < len(c.groups) && c.groups[0].isReused.Swap(false); count++ {
+		c.groups = append(c.groups[1:], c.groups[0])
+	}
+}
+
 // tryUnload frees the state unless it is in use. staysListed reports that stateCache keeps its entry.
-// Otherwise a state that was used since its last turn is kept, so that a burst over many groups does
-// not evict the busy ones.
 func (g *group) tryUnload(staysListed bool) bool {
 	if g.device.writer == nil || !g.stateMutex.TryLock() {
 		return false
 	}
 	defer g.stateMutex.Unlock()
 	if g.state.pendingCommit != nil || g.state.proposed != nil {
-		return false
-	}
-	if g.isReused && !staysListed && g.state.mls != nil {
-		g.isReused = false
 		return false
 	}
 	g.state, g.isCached = groupState{}, staysListed && g.isCached

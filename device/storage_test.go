@@ -116,6 +116,8 @@ func TestBusyGroupStaysLoadedWhileOthersAreEvicted(t *testing.T) {
 		groups = append(groups, group)
 	}
 	member.Disconnect()
+	// This empties the write queue, which would serve the reads.
+	h.requireNoError(member.Acknowledge())
 	countLoads := func(group device.GroupID) int64 {
 		disk.key.Store("state/" + group.String())
 		for _, other := range groups {
