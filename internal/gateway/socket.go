@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/pacing"
+	"korvel.example/korvel/internal/rawsocket"
 )
 
 // freeInputBytes is the size of the partial frame that a socket may hold outside Limits.MaxInputBytes.
@@ -37,7 +38,7 @@ func newSocket(g *Gateway, raw net.Conn, config *tls.Config) *socket {
 		_ = tcp.SetKeepAlivePeriod(keepaliveInterval)
 	}
 	g.socketCount.Add(1)
-	return &socket{Conn: raw, tls: tls.Server(&pacedConn{Conn: raw, pacer: g.pacer}, config), gateway: g}
+	return &socket{Conn: raw, tls: tls.Server(&pacedConn{Conn: rawsocket.WrapConn(raw), pacer: g.pacer}, config), gateway: g}
 }
 
 // pacedConn is the connection below a socket's TLS layer.

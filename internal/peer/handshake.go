@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"korvel.example/korvel/internal/rawsocket"
 )
 
 const (
@@ -89,7 +91,7 @@ type secureSocket struct {
 }
 
 func newSecureSocket(raw net.Conn, config *tls.Config, wrap func(net.Conn, *tls.Config) *tls.Conn) *secureSocket {
-	batching := &batchingConn{Conn: raw}
+	batching := &batchingConn{Conn: rawsocket.WrapConn(raw)}
 	return &secureSocket{wrap(batching, config), batching}
 }
 
