@@ -77,30 +77,6 @@ func (r *replica) mutateState(mutate func() error) bool {
 	return a.unavailable == nil
 }
 
-// applyBatch is a run of committed entries on its way through the applier.
-type applyBatch struct {
-	message *raftpb.Message
-	// proposals belong to the batch's last commands: a leader proposes every
-	// command after the first entry of its term.
-	proposals    []proposal
-	changes      []*raftpb.ConfChange
-	state        appliedState // after the batch
-	commandCount int
-}
-
-func (r *replica) dispatchEntries(message *raftpb.Message) {
-	batch := &applyBatch{message: message}
-	r.dispatchedIndex = message.Entries[len(message.Entries)-1].GetIndex()
-	if leadership := r.leadership.Load(); leadership != nil {
-		count := 0
-		for ; count < len(leadership.appended) && leadership.appended[count].index <= r.dispatchedIndex; count++ {
-			batch.proposals = append(batch.proposals, leadership.appended[count].proposals...)
-		}
-		leadership.appended = slices.Delete(leadership.appended, 0, count)
-	}
-	r.applier.tasks.push(func() { r.applyEntries(batch) })
-}
-
 func (r *replica) applyEntries(batch *applyBatch) {
 	a := &r.applier
 	if !r.mutateState(func() error { return r.executeBatch(batch) }) {
@@ -123,7 +99,7 @@ func (r *replica) applyEntries(batch *applyBatch) {
 
 func (r *replica) executeBatch(batch *applyBatch) error {
 	a := &r.applier
-	for _, entry := range batch.message.Entries {
+	for _, entry := range batch.entries {
 		a.state.Applied = EntryID{entry.GetTerm(), entry.GetIndex()}
 		if entry.GetType() == raftpb.EntryNormal {
 			if err := r.executeCommands(entry.Data); err != nil {
@@ -181,7 +157,7 @@ func (r *replica) finishApply(batch *applyBatch) {
 			r.saveRecord()
 		}
 	}
-	for _, response := range batch.message.Responses {
+	for _, response := range batch.responses {
 		r.stepMessage(response)
 	}
 	if r.role == raft.StateLeader && r.leadership.Load() == nil && r.isCurrentLeader(r.applied.Term) {

@@ -11,7 +11,8 @@
 //     Raft entry for each shard.
 //   - One applier for each replica runs committed commands against a Pebble
 //     batch. Pebble's own log is off: the applied index is stored with the
-//     state, and a restart replays the entries after it.
+//     state, and a restart replays the entries after it. Followers apply
+//     in larger batches than leaders.
 //
 // Raft assumes that a replica never loses what it acknowledged. verify.go
 // enforces I8, which covers a node that restarts with an old or empty disk.

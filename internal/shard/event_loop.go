@@ -33,9 +33,9 @@ type eventLoop struct {
 	isHandingOver   bool
 	tickCount       int
 	targets         map[ID][]NodeID
-	dirty           []*replica // may have a Raft Ready
-	scheduled       []*replica // have proposals or reads for the next round
-	outbox          map[outboxKey]outboxFrame
+	dirty           []*replica                 // may have a Raft Ready
+	scheduled       []*replica                 // have proposals or reads for the next round
+	outbox          map[outboxKey][]byte       // encoded Raft messages
 	stagedSnapshots map[uint64]*stagedSnapshot // by transfer ID
 	// roundTimer delays the next Raft round, and writeTimer the next log write.
 	roundTimer, writeTimer batchTimer
@@ -50,7 +50,7 @@ type eventLoop struct {
 }
 
 func (l *eventLoop) initialize(logEnd uint64) {
-	l.outbox, l.appliersDone = map[outboxKey]outboxFrame{}, map[ID]chan struct{}{}
+	l.outbox, l.appliersDone = map[outboxKey][]byte{}, map[ID]chan struct{}{}
 	l.nextWrite, l.idleWrite, l.writes = &logWrite{}, &logWrite{}, make(chan *logWrite, 1)
 	l.nextWrite.batch.Reset(logEnd)
 	l.stagedSnapshots = map[uint64]*stagedSnapshot{}
@@ -84,7 +84,7 @@ func (h *Host) runEventLoop() {
 			h.tickReplicas()
 		}
 		h.advanceReplicas()
-		h.flushOutbox(isTick)
+		h.flushOutbox()
 	}
 }
 

@@ -5,54 +5,26 @@ import (
 	"errors"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard/wal"
 )
-
-// A methodRaft payload is a sequence of: shard (4 bytes), length (4 bytes),
-// raftpb.Message.
-const raftMessagePrefixBytes = 8
 
 type outboxKey struct {
 	node NodeID
 	lane peer.Lane
 }
 
-type outboxFrame struct {
-	payload []byte
-	// isUrgent is false while the frame has only appends without entries. No
-	// client waits for those, so they leave with the next message or tick.
-	isUrgent bool
-}
-
-func appendRaftMessage(buffer []byte, id ID, message *raftpb.Message) []byte {
-	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(id))
-	start := len(buffer)
-	buffer, _ = proto.MarshalOptions{AllowPartial: true}.MarshalAppend(buffer, message) // no field can be invalid
-	binary.LittleEndian.PutUint32(buffer[start-4:], uint32(len(buffer)-start))
-	return buffer
-}
-
 func (h *Host) handleRaftFrame(from NodeID, frame peer.Message, reply peer.ReplyFunc) {
-	type shardMessage struct {
-		id      ID
-		message *raftpb.Message
-	}
 	defer reply(nil, nil)
-	var messages []shardMessage
-	for rest := frame.Payload; len(rest) >= raftMessagePrefixBytes; {
-		end, message := raftMessagePrefixBytes+int(binary.LittleEndian.Uint32(rest[4:])), &raftpb.Message{}
-		if end > len(rest) || proto.Unmarshal(rest[raftMessagePrefixBytes:end], message) != nil {
-			h.config.Logger.Warn("dropping a malformed Raft frame", "from", from)
-			return
-		}
-		messages, rest = append(messages, shardMessage{ID(binary.LittleEndian.Uint32(rest)), message}), rest[end:]
+	messages, err := decodeRaftMessages(frame.Payload)
+	if err != nil {
+		h.config.Logger.Warn("dropping a malformed Raft frame", "from", from, "error", err)
+		return
 	}
 	h.events.push(func() {
 		for _, m := range messages {
-			h.deliverMessage(m.id, m.message)
+			h.deliverMessage(m.id, &m.message)
 		}
 	})
 }
@@ -77,37 +49,51 @@ func (h *Host) deliverMessage(id ID, message *raftpb.Message) {
 
 // sendMessage queues a Raft message for the end of the loop iteration.
 func (r *replica) sendMessage(message *raftpb.Message) {
-	h, to := r.host, ReplicaID(message.GetTo())
-	if to == 0 { // the response to learnCommit
-		return
-	}
-	key := outboxKey{to.NodeID(), peer.LaneControl}
-	switch message.GetType() {
-	case raftpb.MsgHeartbeat:
-		message.Index = new(r.replicatedIndex) // Raft leaves this field of a heartbeat unused
-	case raftpb.MsgApp:
-		if r.deferAppend(message) {
-			return
-		}
-		key.lane = peer.LaneReplication
-	case raftpb.MsgAppResp:
+	to := ReplicaID(message.GetTo())
+	switch messageType := message.GetType(); {
+	case to == 0: // the response to learnCommit
+	case messageType == raftpb.MsgApp && len(message.Entries) == 0:
+		r.emptyAppends[to] = message
+	case messageType == raftpb.MsgApp:
+		r.sendAppend(message)
+	case messageType == raftpb.MsgAppResp:
 		// Sharing a frame with the appends of other shards halves the system calls.
-		key.lane = peer.LaneReplication
+		r.queueMessage(peer.LaneReplication, message)
+	case messageType == raftpb.MsgHeartbeat:
+		message.Index = new(r.replicatedIndex) // Raft leaves this field of a heartbeat unused
+		r.queueMessage(peer.LaneControl, message)
+	default:
+		r.queueMessage(peer.LaneControl, message)
 	}
-	frame := h.loop.outbox[key]
-	frame.payload = appendRaftMessage(frame.payload, r.id, message)
-	frame.isUrgent = frame.isUrgent || message.GetType() != raftpb.MsgApp || len(message.Entries) > 0
-	if h.loop.outbox[key] = frame; len(frame.payload) > maxEntryBytes {
-		h.sendRaftFrame(key, frame.payload)
+}
+
+func (r *replica) sendAppend(message *raftpb.Message) {
+	delete(r.emptyAppends, ReplicaID(message.GetTo()))
+	if !r.deferAppend(message) {
+		r.queueMessage(peer.LaneReplication, message)
+	}
+}
+
+func (r *replica) sendEmptyAppends() {
+	for _, message := range r.emptyAppends {
+		r.sendAppend(message)
+	}
+}
+
+func (r *replica) queueMessage(lane peer.Lane, message *raftpb.Message) {
+	h, key := r.host, outboxKey{ReplicaID(message.GetTo()).NodeID(), lane}
+	payload := appendRaftMessage(h.loop.outbox[key], r.id, message)
+	if h.loop.outbox[key] = payload; len(payload) > maxEntryBytes {
+		h.sendRaftFrame(key, payload)
 		delete(h.loop.outbox, key)
 	}
 }
 
-func (h *Host) flushOutbox(isTick bool) {
-	for key, frame := range h.loop.outbox {
-		if frame.isUrgent || isTick && len(frame.payload) > 0 {
-			h.sendRaftFrame(key, frame.payload)
-			h.loop.outbox[key] = outboxFrame{payload: frame.payload[:0]}
+func (h *Host) flushOutbox() {
+	for key, payload := range h.loop.outbox {
+		if len(payload) > 0 {
+			h.sendRaftFrame(key, payload)
+			h.loop.outbox[key] = payload[:0]
 		}
 	}
 }

@@ -42,9 +42,13 @@ type replica struct {
 	membership Membership
 	// creatorMembership is the membership to which an empty replica is being added.
 	creatorMembership       Membership
-	dispatchedIndex         uint64 // the last index passed to the applier
+	nextBatch               applyBatch // committed entries after dispatchedIndex
+	dispatchedIndex         uint64     // the last index passed to the applier
 	lastTickDispatchedIndex uint64
 	deferredAppendCounts    map[ReplicaID]int
+	// emptyAppends holds the latest append to each follower if it has no entries. No client waits
+	// for one, and the next append supersedes it, so it is sent only at a tick.
+	emptyAppends map[ReplicaID]*raftpb.Message
 	// replicatedIndex is an index that every voter has stored. Followers retain the later
 	// entries too, because any of them may be the leader when an absent voter returns.
 	// After a restart it is the base of the log, until a leader reports a higher index.
@@ -77,7 +81,8 @@ func (h *Host) addReplica(id ID, state recoveredReplica) (*replica, error) {
 	}
 	r := &replica{
 		host: h, id: id, logger: h.config.Logger.With("shard", id.String()), loggedState: state.loggedState,
-		applied: state.Applied, membership: state.Membership, deferredAppendCounts: map[ReplicaID]int{},
+		applied: state.Applied, membership: state.Membership,
+		deferredAppendCounts: map[ReplicaID]int{}, emptyAppends: map[ReplicaID]*raftpb.Message{},
 		createdTick: h.loop.tickCount, lastContactTick: h.loop.tickCount, replicatedIndex: state.log.base.Index,
 	}
 	r.service = factory(r, h.config.Router)
@@ -116,7 +121,9 @@ func (r *replica) startRaft() {
 }
 
 func (r *replica) stopRaft() {
+	r.dispatchBatch()
 	r.endLeadership()
+	clear(r.emptyAppends)
 	r.raft, r.role, r.leader = nil, raft.StateFollower, 0
 	r.leaderHint.Store(0)
 }
@@ -172,6 +179,8 @@ func (r *replica) tick() {
 	if r.raft == nil {
 		return
 	}
+	r.dispatchBatchIfDue()
+	r.sendEmptyAppends()
 	r.raft.Tick()
 	r.markDirty()
 	r.campaignAtStart()
@@ -232,7 +241,7 @@ func (r *replica) processReady() {
 			case raftpb.MsgStorageAppend:
 				r.storeUpdate(message)
 			case raftpb.MsgStorageApply:
-				r.dispatchEntries(message)
+				r.collectCommittedEntries(message)
 			case raftpb.MsgSnap:
 				r.startSnapshotTransfer(message)
 			case raftpb.MsgVote, raftpb.MsgPreVote:

@@ -51,7 +51,7 @@ type Service interface {
 	// log order, on every replica. It runs after the writes are visible and
 	// before the proposers are answered. It may call View, must not block and
 	// must not retain the slice. A restart repeats results, and a snapshot
-	// skips them. An idle follower lags the leader by up to one heartbeat.
+	// skips them. A follower lags the leader by several heartbeats.
 	ObserveApplied(results []any)
 	// RunLeader runs in its own goroutine once this replica is leader and has
 	// applied every command of earlier terms. ctx is cancelled on loss of

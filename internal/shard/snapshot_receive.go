@@ -208,6 +208,7 @@ func (r *replica) installOfferedSnapshot(responses []*raftpb.Message) {
 // durable. It then restarts the log from that state and calls resume on the loop.
 func (r *replica) replaceState(replace func() (appliedState, error), resume func()) {
 	a := &r.applier
+	r.dispatchBatch()
 	r.isRestoring = true
 	a.tasks.push(func() {
 		if !r.mutateState(func() (err error) {

@@ -9,16 +9,21 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// replicateEntry makes followerShard commit and apply entry index of term 1, and reports
-// replicatedIndex to it.
+// buildCommittedAppend returns an append from replica 2 that carries and commits entry index of term 1.
+func buildCommittedAppend(index uint64) *raftpb.Message {
+	term := new(uint64(1))
+	return &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: term, LogTerm: term, Index: new(index - 1), Commit: &index,
+		Entries: []*raftpb.Entry{{Term: term, Index: &index, Data: []byte("\x04data")}},
+	}
+}
+
+// replicateEntry makes followerShard apply entry index, and reports replicatedIndex to it.
 func replicateEntry(t *testing.T, host *Host, index, replicatedIndex uint64) {
-	from, to, term := new(uint64(2)), new(uint64(1)), new(uint64(1))
 	host.events.push(func() {
-		host.deliverMessage(followerShard, &raftpb.Message{
-			Type: raftpb.MsgApp.Enum(), From: from, To: to, Term: term, LogTerm: term, Index: new(index - 1), Commit: &index,
-			Entries: []*raftpb.Entry{{Term: term, Index: &index, Data: []byte("\x04data")}},
-		})
-		host.deliverMessage(followerShard, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: from, To: to, Term: term, Index: &replicatedIndex})
+		message := buildCommittedAppend(index)
+		host.deliverMessage(followerShard, message)
+		host.deliverMessage(followerShard, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: message.From, To: message.To, Term: message.Term, Index: &replicatedIndex})
 	})
 	waitUntil(t, host, "the entry is applied", func() bool { return host.getReplicas()[followerShard].applied.Index == index })
 }

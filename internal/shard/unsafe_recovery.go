@@ -41,7 +41,7 @@ func (h *Host) RecoverUnsafely(id ID) error {
 func (r *replica) forceSoleVoter(record replicaRecord, entries []*raftpb.Entry) (appliedState, error) {
 	current := &r.applier.state
 	entries = slices.DeleteFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() <= current.Applied.Index })
-	if err := r.executeBatch(&applyBatch{message: &raftpb.Message{Entries: entries}}); err != nil {
+	if err := r.executeBatch(&applyBatch{entries: entries}); err != nil {
 		return appliedState{}, err
 	}
 	membership := Membership{Version: current.Membership.Version + recoveryIncrement, Voters: []ReplicaID{record.ID}}
