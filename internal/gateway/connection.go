@@ -176,6 +176,8 @@ func (c *connection) handleRequest(r request) *korvelv1.Error {
 	case r.kind.isRead && !s.isRefreshing():
 		s.submitRead(r)
 		return nil
+	case len(r.groupID) > 0:
+		c.outbox.resetPushLimit()
 	}
 	return s.forwardRequest(r, nil)
 }
@@ -253,6 +255,7 @@ func (c *connection) registerSession(s *session, input *korvelv1.AuthenticateReq
 		oldest.endAndNotify(g.shedRequest("sessions", "newer sessions of the same device or user replaced this one"))
 	}
 	c.sessions[s.id] = s
+	c.outbox.isShared.Store(len(c.sessions) > 1)
 	c.unusedTimer.Stop()
 	return nil
 }

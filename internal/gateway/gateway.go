@@ -116,6 +116,7 @@ func Start(config Config) *Gateway {
 	}
 	g.goroutines.Go(func() { g.monitorIsolation(config.IsIsolated) })
 	g.goroutines.Go(func() { g.flusher.run(g.ctx) })
+	g.pushDelay.deviceInterval = min(devicePushInterval, config.MaxPushDelay)
 	g.goroutines.Go(func() { g.controlLoad(config.MaxPushDelay) })
 	g.router.RegisterNodeHandler(servicepb.NodeMethodPush, g.handlePush)
 	g.router.RegisterNodeHandler(servicepb.NodeMethodRequestRenewal, g.handleRenewalRequest)

@@ -30,6 +30,7 @@ const (
 type outbox struct {
 	connection *connection
 	byteCount  atomic.Int64 // queued or being written
+	isShared   atomic.Bool  // by several sessions
 
 	mutex      sync.Mutex
 	fullFrames [][]byte
@@ -38,6 +39,8 @@ type outbox struct {
 	isClosed   bool
 	// flushTime is when the flusher starts a writer, or 0.
 	flushTime time.Duration
+	// nextPushTime is when the rate limit on one device's push writes permits the latest one.
+	nextPushTime time.Duration
 	// The pushes for a slow reader, or for sessions without a valid lease.
 	deferredGroups   map[groupID]*deferredGroup
 	deferredAccounts map[*session][]byte
@@ -125,16 +128,33 @@ func (o *outbox) pushGroupUpdate(update groupUpdate, sessions []*session, now ti
 	if len(sessionIDs) > 0 {
 		o.appendField(fieldGroupUpdates, update.encoded, sessionIDs)
 	}
-	switch delay := o.connection.gateway.pushDelay.getDelay(); {
-	case len(sessionIDs) == 0:
+	if len(sessionIDs) == 0 {
 		o.scheduleWriter(now, retryDelay)
-	case delay == 0:
-		o.startWriter()
-	case update.isUrgent || o.byteCount.Load() >= fullBatchBytes:
-		o.scheduleWriter(now, flushInterval)
-	default:
+	} else if delay := o.selectPushDelay(update, now); delay > 0 {
 		o.scheduleWriter(now, delay)
+	} else {
+		o.startWriter()
 	}
+}
+
+// selectPushDelay returns how long update, which is queued, waits for further output.
+func (o *outbox) selectPushDelay(update groupUpdate, now time.Duration) time.Duration {
+	policy := &o.connection.gateway.pushDelay
+	delay := policy.getDelay()
+	if update.isUrgent || o.byteCount.Load() >= fullBatchBytes {
+		delay = min(delay, flushInterval)
+	}
+	if !o.isWriting && o.flushTime == 0 && !o.isShared.Load() {
+		o.nextPushTime = max(o.nextPushTime, now-pushBurstCount*policy.deviceInterval) + policy.deviceInterval
+	}
+	return max(delay, (o.nextPushTime - now).Truncate(flushInterval))
+}
+
+// resetPushLimit permits a new burst. A device that writes to groups would lose epoch races while its pushes wait.
+func (o *outbox) resetPushLimit() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.nextPushTime = 0
 }
 
 // pushAccountUpdate queues update, whose encoding is encoded, if s may be served at now (P6).

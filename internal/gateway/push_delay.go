@@ -12,12 +12,19 @@ const (
 	saturatingPushRate = 3000
 	// fullBatchBytes of output wait only for the next tick, because a larger batch saves little more.
 	fullBatchBytes = 8 << 10
+	// After a burst of pushBurstCount writes, one device's pushes are written once in each
+	// devicePushInterval. Waking up costs a busy device more than a record; see journal/one-machine.md.
+	pushBurstCount     = 20
+	devicePushInterval = 50 * time.Millisecond
 )
 
 // pushDelay is the time for which a push waits for others to the same connection. A write costs
 // much more than one more record in it, so the delay grows with the node's push rate.
 // It is zero on a lightly loaded node. See journal/push-transport.md.
 type pushDelay struct {
+	// deviceInterval is devicePushInterval, or the maximum delay if that is lower.
+	deviceInterval time.Duration
+
 	pushCount atomic.Int64
 	load      float64
 	current   atomic.Int64

@@ -160,6 +160,38 @@ func TestBlockedReadersDoNotDelayBatchedPushes(t *testing.T) {
 	})
 }
 
+func TestOnlySustainedPushesToOneDeviceAreBatched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const recordCount, recordInterval = 200, flushInterval
+		b := newBackend(t)
+		g := b.startGateway(t, Config{MaxPushDelay: devicePushInterval})
+		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
+		sharedClient := connectClient(t, g)
+		sharedClient.openSession("kofi", testGroup)
+		sessions := [2]*testSession{connectClient(t, g).openSession("kofi", testGroup), sharedClient.openSession("kofi", testGroup)}
+		var receivedCounts, batchCounts [2]int
+		for sentCount := 1; sentCount <= recordCount; sentCount++ {
+			b.appendRecord(testGroup, nil, nil, nil)
+			time.Sleep(recordInterval)
+			synctest.Wait()
+			for index, session := range sessions {
+				if count := len(session.getPushes().sequences); count > receivedCounts[index] {
+					receivedCounts[index] = count
+					batchCounts[index]++
+				}
+			}
+			delay := time.Duration(sentCount-receivedCounts[0]) * recordInterval
+			if delay > devicePushInterval || delay > 0 && sentCount <= pushBurstCount {
+				t.Fatalf("the device has %d of %d records", receivedCounts[0], sentCount)
+			}
+		}
+		maxBatchCount := pushBurstCount + int(recordCount*recordInterval/devicePushInterval)
+		if batchCounts[0] > maxBatchCount || batchCounts[1] != recordCount {
+			t.Errorf("batch counts are %v, expected at most %d for the device and %d for the shared connection", batchCounts, maxBatchCount, recordCount)
+		}
+	})
+}
+
 func TestSlowReaderGetsNotification(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 		const recordCount, recordBytes = 500, 32 << 10
