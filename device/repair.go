@@ -98,7 +98,7 @@ func (g *group) attemptRepair(ctx context.Context, view groupView) error {
 	if err != nil {
 		return err
 	} else if isGranted {
-		return g.restoreMembers(ctx, view.lockoutEpoch)
+		return g.restoreMembers(ctx, view)
 	}
 	pollInterval := minRepairPollInterval + backoff.DrawJitter(2*repairDelayPerMember*time.Duration(view.memberCount))
 	return g.waitForRepair(ctx, pollInterval, groupView.isLockedOut)
@@ -112,7 +112,7 @@ func (g *group) callLeaseRepair(ctx context.Context, request *korvelv1.LeaseRepa
 
 // restoreMembers is the work of the lease's holder. After a failure the lease is left to expire, which
 // limits the rate at which repairs claim KeyPackages.
-func (g *group) restoreMembers(ctx context.Context, lockoutEpoch uint64) error {
+func (g *group) restoreMembers(ctx context.Context, locked groupView) error {
 	g.setRepairing(true)
 	defer g.setRepairing(false)
 	ctx = withPriority(ctx, priorityRefresh)
@@ -121,8 +121,11 @@ func (g *group) restoreMembers(ctx context.Context, lockoutEpoch uint64) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, replacementTimeout)
 	defer cancel()
-	if err := g.replaceUnchangedLeaves(ctx, lockoutEpoch); err != nil {
-		return err
+	// Without a resync of its own, an earlier holder has restored this device after its term.
+	if g.getView().resyncSequence > locked.resyncSequence {
+		if err := g.replaceUnchangedLeaves(ctx, locked.lockoutEpoch); err != nil {
+			return err
+		}
 	}
 	_, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{Release: true})
 	return err

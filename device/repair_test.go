@@ -1,6 +1,7 @@
 package device_test
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"testing"
@@ -24,6 +25,19 @@ func createLockedGroup(h *harness, memberCount int, firstOptions ...option) *loc
 		members = append(members, h.enrolUser())
 	}
 	return &lockedGroup{h.stealDevice(laptop, h.createGroup(laptop, members...)), members}
+}
+
+// disconnectOthers leaves only the first member online.
+func (g *lockedGroup) disconnectOthers() {
+	for _, member := range g.members[1:] {
+		member.Disconnect()
+	}
+}
+
+func (g *lockedGroup) connectOthers() {
+	for _, member := range g.members[1:] {
+		member.Connect()
+	}
 }
 
 func (g *lockedGroup) submitMalformedCommit() {
@@ -90,14 +104,10 @@ func TestLockedOutMembersAreRestoredInTwoCommits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := createLockedGroup(newHarness(t), 6)
 			// With one device online, the count of epochs does not depend on whether its lease expires.
-			for _, member := range g.members[1:] {
-				member.Disconnect()
-			}
+			g.disconnectOthers()
 			lockOut(g)
 			g.requireEpochCount(repairEpochCount, g.members[0])
-			for _, member := range g.members[1:] {
-				member.Connect()
-			}
+			g.connectOthers()
 			g.requireEpochCount(repairEpochCount, g.members...)
 		})
 	}
@@ -136,9 +146,7 @@ func interruptRepair(t *testing.T, interrupt func(*lockedGroup)) *lockedGroup {
 	h := newHarness(t)
 	p := h.startProxy()
 	g := createLockedGroup(h, 4, p.configureDevice)
-	for _, member := range g.members[1:] {
-		member.Disconnect()
-	}
+	g.disconnectOthers()
 	claimed, resumed, remainingCount := make(chan struct{}), make(chan struct{}), len(g.members)-1
 	defer close(resumed)
 	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
@@ -189,4 +197,24 @@ func TestRepairSkipsAKeyPackageThatARevocationHasVoided(t *testing.T) {
 	if _, actual, err := secrets.Groups[g.group].Group.Tree().FindLeaf([]byte(g.members[3].User())); err != nil || !slices.Equal(actual.EncryptionKey, expected.EncryptionKey) {
 		t.Fatalf("the revoked user's leaf was replaced, or is unreadable: %v", err)
 	}
+}
+
+func TestRepairIsolatesAnInvalidKeyPackage(t *testing.T) {
+	h := newHarness(t)
+	p := h.startProxy()
+	g := createLockedGroup(h, 5, p.configureDevice)
+	g.disconnectOthers()
+	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		for _, response := range frame.Responses {
+			if data := response.GetKeyPackage().GetKeyPackage(); bytes.Contains(data, []byte(g.members[4].User())) {
+				data[len(data)-1] ^= 1
+			}
+		}
+	})
+	g.submitMalformedCommit()
+	// One commit replaces the first two leaves, and another the third.
+	g.requireEpochCount(repairEpochCount+1, g.members[0])
+	g.connectOthers()
+	// The last member resyncs, and finds no leaf to replace.
+	g.requireEpochCount(repairEpochCount+2, g.members...)
 }

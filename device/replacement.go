@@ -13,11 +13,13 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// A round of claims ends after claimRoundTimeout plus claimTimePerUser for each user, so that the
-// accounts of an unavailable shard do not delay the others.
 const (
+	// A round of claims ends after claimRoundTimeout plus claimTimePerUser for each user, so that the
+	// accounts of an unavailable shard do not delay the others.
 	claimRoundTimeout = 2 * time.Second
 	claimTimePerUser  = 500 * time.Microsecond
+	// maxClaimRounds outlasts the election of a leader.
+	maxClaimRounds = 5
 )
 
 // errNothingToReplace reports that every leaf of a commitPlan has changed since it was planned.
@@ -33,7 +35,7 @@ type replacement struct {
 // leaf has committed or joined since. A user with no usable KeyPackage keeps the leaf, and resyncs.
 func (g *group) replaceUnchangedLeaves(ctx context.Context, epoch uint64) error {
 	remaining, err := g.listLeaves(ctx, epoch)
-	for err == nil && len(remaining) > 0 {
+	for round := 0; err == nil && len(remaining) > 0 && round < maxClaimRounds; round++ {
 		err = g.compute(ctx, func(t *transaction) (err error) {
 			remaining, _, err = t.selectReplacements(remaining)
 			return err
@@ -41,11 +43,9 @@ func (g *group) replaceUnchangedLeaves(ctx context.Context, epoch uint64) error 
 		if err != nil {
 			return err
 		}
-		claimed, unanswered := g.device.claimReplacements(ctx, remaining)
-		if err = g.commitReplacements(ctx, claimed); len(unanswered) == len(remaining) {
-			break
-		}
-		remaining = unanswered
+		var claimed []replacement
+		claimed, remaining = g.device.claimReplacements(ctx, remaining)
+		err = g.commitReplacements(ctx, claimed)
 	}
 	return err
 }
