@@ -249,7 +249,7 @@ func TestFetchBurstIsNeitherShedNorQueuedAtShards(t *testing.T) {
 		queue, selectGroup, ids := b.holdReplies(servicepb.MethodDeviceRequest), newGroupGenerator(), map[*testSession][]uint64{}
 		for _, s := range slices.Repeat(sessions, 50) {
 			id := selectGroup()
-			ids[s] = append(ids[s], s.sendRequest(&korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_GetJoin{GetJoin: &korvelv1.GetJoinRequest{}}}))
+			ids[s] = append(ids[s], s.sendRequest(buildGetJoin(id)))
 		}
 		for range 450 {
 			if time.Sleep(10 * time.Millisecond); len(queue) > 5000 {
@@ -264,6 +264,31 @@ func TestFetchBurstIsNeitherShedNorQueuedAtShards(t *testing.T) {
 				s.expectResponseCode(id, codeSuccess)
 			}
 		}
+	})
+}
+
+// Windows that share a bottleneck get unequal shares of it, so the reads of one may wait for the whole burst.
+func TestReadsAreShedOnlyIfTheirShardStopsServing(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		const servedCount = int(2 * queueTimeout / controlInterval)
+		var sessions []*testSession
+		for index := range 3 * initialWindowSize {
+			sessions = append(sessions, connectClient(t, g).openSession(fmt.Sprint("user", index)))
+		}
+		replies, lastID := b.holdReplies(servicepb.MethodDeviceRequest), uint64(0)
+		for _, s := range sessions {
+			lastID = s.sendRequest(buildGetJoin(testGroup))
+			synctest.Wait()
+		}
+		for range servedCount {
+			time.Sleep(controlInterval)
+			(<-replies)()
+		}
+		synctest.Wait()
+		if count := int(g.admission.node.Load() / requestOverheadBytes); count != len(sessions)-servedCount {
+			t.Fatalf("%d reads are unanswered, expected %d", count, len(sessions)-servedCount)
+		}
+		sessions[len(sessions)-1].expectResponseCode(lastID, korvelv1.Error_OVERLOADED)
 	})
 }
 

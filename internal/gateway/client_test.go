@@ -222,6 +222,10 @@ func buildFetch(id groupID) *korvelv1.Request {
 	return &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{}}}
 }
 
+func buildGetJoin(id groupID) *korvelv1.Request {
+	return &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_GetJoin{GetJoin: &korvelv1.GetJoinRequest{}}}
+}
+
 func buildCommit(id groupID, byteCount int) *korvelv1.Request {
 	return &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Commit{Commit: &korvelv1.CommitRequest{Commit: make([]byte, byteCount)}}}
 }

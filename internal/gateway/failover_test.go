@@ -65,7 +65,7 @@ func TestSubscriptionBacklogIsNotShedAndDelaysNoOtherRequest(t *testing.T) {
 		const readCount = 3 * congestedReadCount
 		for range readCount {
 			ids = append(ids, sessions[0].sendRequest(buildSend(testGroup, 1)))
-			resident.sendRequest(&korvelv1.Request{GroupId: testGroup[:], Body: &korvelv1.Request_GetJoin{GetJoin: &korvelv1.GetJoinRequest{}}})
+			resident.sendRequest(buildGetJoin(testGroup))
 		}
 		if synctest.Wait(); len(b.listServed()) != 2*readCount {
 			t.Errorf("%d requests passed the subscriptions, expected %d", len(b.listServed()), 2*readCount)
