@@ -119,7 +119,7 @@ func (d *Device) WatchRevocation(ctx context.Context, id ID, report func(*korvel
 	// The service does not push a revocation that is done, so an unknown status is read at once.
 	a, pollTimer := d.account, time.NewTimer(0)
 	var reported *korvelv1.RevocationStatus
-	for {
+	for isOvertaken := false; ; {
 		changed := a.changed.getChannel()
 		if status := a.getRevocationStatus(id); status != reported {
 			if reported = status; report != nil {
@@ -129,6 +129,11 @@ func (d *Device) WatchRevocation(ctx context.Context, id ID, report func(*korvel
 		}
 		if reported.GetDone() {
 			return reported.CloneVT(), nil
+		}
+		// Of several revocations that are done together, the service pushes only the latest.
+		if !isOvertaken && reported != nil && readLocked(a, func() bool { return a.doneCount > reported.RevocationCount }) {
+			isOvertaken = true
+			pollTimer.Reset(0)
 		}
 		select {
 		case <-changed:
