@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -13,7 +14,15 @@ import (
 const (
 	heapHeadroomBytes          = 256 << 20
 	minGCPercent, maxGCPercent = 100, 800
+	// gcPercentStep keeps changes rare, because SetGCPercent stops the world.
+	gcPercentStep = 25
 )
+
+// computeGCPercent returns the lowest step that lets liveBytes grow by heapHeadroomBytes, within the limits.
+func computeGCPercent(liveBytes uint64) int {
+	stepCount := math.Ceil(100 * heapHeadroomBytes / float64(max(liveBytes, 1<<20)) / gcPercentStep)
+	return min(max(int(stepCount)*gcPercentStep, minGCPercent), maxGCPercent)
+}
 
 // tuneGarbageCollector lets a small heap grow by heapHeadroomBytes between collections, which would
 // otherwise run many times a second. GOGC in the environment disables it. GOMEMLIMIT still applies.
@@ -22,8 +31,7 @@ func tuneGarbageCollector(ctx context.Context) {
 	percent := minGCPercent
 	for os.Getenv("GOGC") == "" && shard.SleepContext(ctx, 250*time.Millisecond) {
 		metrics.Read(liveHeap)
-		// SetGCPercent stops the world, so the value changes only in steps of 100.
-		if next := min(max(100*int(heapHeadroomBytes/(liveHeap[0].Value.Uint64()+1<<20)), minGCPercent), maxGCPercent); next != percent {
+		if next := computeGCPercent(liveHeap[0].Value.Uint64()); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
