@@ -23,7 +23,7 @@ const (
 	maxBackgroundBytes = 2 << 20
 	// maxMissedRecordBytes bounds the records that one subscription request brings after a change of
 	// node. The first of an online period asks for none, because a revocation may be waiting for the link.
-	maxMissedRecordBytes = 128 << 10
+	maxMissedRecordBytes = 1 << 20
 	// headsTimeout bounds how long a refresh waits to learn the groups' heads after connecting.
 	headsTimeout = 500 * time.Millisecond
 )

@@ -98,7 +98,7 @@ func (c *connection) openStream(config Config, socket net.Conn) (err error) {
 
 func (c *connection) receiveFrame() (*korvelv1.ServerFrame, error) {
 	frame, err := c.stream.Recv()
-	if err == nil && frame.Isolation != nil && time.Duration(c.health.uptime.Load()) >= c.minIsolatedUptime {
+	if err == nil && frame.Isolation != nil && c.getUptime() >= c.minIsolatedUptime {
 		return nil, errNodeIsolated
 	}
 	return frame, err
@@ -122,7 +122,7 @@ func (c *connection) run(client *Client, readTimeout time.Duration) {
 		}
 		client.dispatchPushes(frame)
 		// Sessions that share a connection share each push, so fetching would cost them more.
-		if !c.notificationsOnly && client.countSessions() == 1 && congestion.observeFrame(frame, time.Duration(c.health.uptime.Load()), c.sendPing) {
+		if !c.notificationsOnly && client.countSessions() == 1 && congestion.observeFrame(frame, c.getUptime(), c.sendPing) {
 			c.cancel(errPushCongestion)
 		}
 	}

@@ -14,6 +14,8 @@ const (
 	defaultRebalancePeriod = 2 * time.Minute
 	// A client stays on another node for at least this fraction of the rebalance period.
 	minRebalanceDivisor = 8
+	// A connection that ends after minStableUptime starts a new series of failures.
+	minStableUptime = time.Second
 )
 
 var errConnectionUnused = errors.New("the client uses another connection")
@@ -42,6 +44,9 @@ func (c *connector) maintainConnection() {
 		conn := c.newConnection()
 		if c.openConnection(conn, c.nodes) {
 			conn = c.useConnection(conn)
+		}
+		if conn.getUptime() >= minStableUptime {
+			c.nodes.resumeAfter(conn.address)
 		}
 		c.recordFailure(conn)
 		c.client.setConnection(nil, fmt.Errorf("node %s: %w", conn.address, context.Cause(conn.ctx)))
@@ -102,10 +107,10 @@ func (c *connector) replaceSilentNode(conn *connection) *connection {
 	if len(c.nodes.addresses) == 1 || !conn.health.isSuspect.Load() {
 		return nil
 	}
+	c.nodes.resumeAfter(conn.address)
 	successor := c.newConnection()
 	if !c.openConnection(successor, c.nodes) || !conn.health.isSuspect.Load() && conn.ctx.Err() == nil {
 		successor.cancel(errConnectionUnused)
-		c.nodes.skipAddress(conn.address)
 		return nil
 	}
 	conn.cancel(errReadTimeout)
@@ -142,15 +147,14 @@ func (c *connector) returnToPreferredNode(conn *connection) *connection {
 	if _, refusal := session.transmit(ctx, successor, session.buildAuthentication(successor)); refusal != nil || !keepSuccessor() {
 		return nil
 	}
-	c.nodes.skipAddress(successor.address)
 	go conn.closeWhenAnswered()
 	return successor
 }
 
 // recordFailure adapts the timeouts of the next connection to the cause for which conn ended.
 func (c *connector) recordFailure(conn *connection) {
-	uptime := time.Duration(conn.health.uptime.Load())
-	if uptime >= time.Second {
+	uptime := conn.getUptime()
+	if uptime >= minStableUptime {
 		c.failureCount, c.isolatedCount = 0, 0
 	}
 	if uptime > 2*maxReadTimeout {

@@ -44,11 +44,14 @@ func (d *dialer) selectPreferredNode() *dialer {
 	return newDialer(Config{Addresses: []string{d.preferredAddress}, DialContext: d.dialContext})
 }
 
-// skipAddress keeps the next dial from starting with address.
-func (d *dialer) skipAddress(address string) {
-	if d.addresses[d.nextIndex] == address {
-		d.nextIndex = (d.nextIndex + 1) % len(d.addresses)
+// resumeAfter makes the next dial start with the preferred address, unless that is failedAddress. The
+// other addresses keep their order, so each is reached however many fail.
+func (d *dialer) resumeAfter(failedAddress string) {
+	if failedAddress != d.preferredAddress {
+		d.addresses = slices.DeleteFunc(d.addresses, func(address string) bool { return address == d.preferredAddress })
+		d.addresses = slices.Insert(d.addresses, slices.Index(d.addresses, failedAddress)+1, d.preferredAddress)
 	}
+	d.nextIndex = (slices.Index(d.addresses, failedAddress) + 1) % len(d.addresses)
 }
 
 // dialNextNode returns the first socket that connects, or the last failure. Only the TCP handshake

@@ -29,6 +29,24 @@ func TestDialSkipsSilentNodesAndSpreadsClients(t *testing.T) {
 	})
 }
 
+func TestPreferredNodeIsDialledFirstAndHidesNoOther(t *testing.T) {
+	nodes := newDialer(Config{Addresses: []string{"a", "b", "c", "d"}, DialContext: func(context.Context, string, string) (net.Conn, error) {
+		socket, _ := net.Pipe()
+		return socket, nil
+	}})
+	dialled := map[string]bool{}
+	for index := range 6 {
+		address := nodes.dialNextNode(t.Context()).address
+		if dialled[address] = true; (address == nodes.preferredAddress) != (index%2 == 0) {
+			t.Fatalf("dial %d went to %s, and %s is preferred", index, address, nodes.preferredAddress)
+		}
+		nodes.resumeAfter(address)
+	}
+	if len(dialled) != len(nodes.addresses) {
+		t.Fatalf("only %v were dialled", dialled)
+	}
+}
+
 func TestClientLeavesIsolatedNodeUnlessAllAreIsolated(t *testing.T) {
 	buildNode := func(code korvelv1.Error_Code, isolation *korvelv1.Isolation) fakeNode {
 		return fakeNode{handleSend: func(*korvelv1.SendRequest) korvelv1.Error_Code { return code }, isolation: isolation}

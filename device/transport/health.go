@@ -112,13 +112,15 @@ func (c *connection) monitorHealth(readTimeout time.Duration) {
 		switch hasRefused := c.health.hasRefused.Swap(false); {
 		case c.health.hasServed.Swap(false):
 			unavailableFor = 0
-		case hasRefused && unavailableFor >= unavailableTimeout && time.Duration(c.health.uptime.Load()) >= c.minUnavailableUptime:
+		case hasRefused && unavailableFor >= unavailableTimeout && c.getUptime() >= c.minUnavailableUptime:
 			c.cancel(errNodeUnavailable)
 		case hasRefused || unavailableFor > 0:
 			unavailableFor += healthInterval
 		}
 	}
 }
+
+func (c *connection) getUptime() time.Duration { return time.Duration(c.health.uptime.Load()) }
 
 func (c *connection) sendPing() <-chan *korvelv1.Response {
 	return c.enqueue(&korvelv1.Request{Body: &korvelv1.Request_Ping{Ping: &korvelv1.PingRequest{}}}, callOptions{hasPriority: true})

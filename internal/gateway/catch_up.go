@@ -1,22 +1,29 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-const catchUpFetchBytes = 256 << 10
+const (
+	catchUpFetchBytes = 256 << 10
+	// maxSharingDelay is how long missed records wait for other sessions of their connection to subscribe.
+	maxSharingDelay = time.Second
+)
 
 // deferredGroup holds what the sessions of one connection were not pushed of one group, because the
-// client read slowly or a lease had expired. For records that are not among the recent updates, a single
-// session gets a notification and fetches. For several, the gateway fetches and pushes one copy, so a
-// slow connection never costs more bytes than its pushes would have. See journal/overload.md. The
-// outbox's mutex guards it.
+// client read slowly, a lease had expired or they were on another node. For records that are not among
+// the recent updates, a single session gets a notification and fetches. For several, the gateway
+// fetches and pushes one copy, so catching up never costs more bytes than the pushes would have.
+// See journal/overload.md. The outbox's mutex guards it.
 type deferredGroup struct {
 	ranges     map[*session]missedRange
 	isFetching bool
+	// sharingDeadline ends the maxSharingDelay of the first missed update.
+	sharingDeadline time.Duration
 }
 
 // missedRange says that a session may be pushed the records in (after, last], and must learn of head.
@@ -25,6 +32,21 @@ type missedRange struct{ after, last, head uint64 }
 // includesSession reports whether a push to s would overtake a deferred one. d may be nil.
 func (d *deferredGroup) includesSession(s *session) bool {
 	return d != nil && d.ranges[s].head != 0
+}
+
+// pushMissedUpdate queues an update from before s subscribed. The sessions of a connection arrive
+// together and have missed the same updates, so it waits until they can share one copy.
+func (o *outbox) pushMissedUpdate(update groupUpdate, s *session, now time.Duration) {
+	if o.connection.sessionCount.Load() == 1 {
+		o.pushGroupUpdate(update, []*session{s}, now)
+		return
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.deferUpdate(update, s)
+	deferred := o.deferredGroups[update.id]
+	deferred.sharingDeadline = cmp.Or(deferred.sharingDeadline, now+maxSharingDelay)
+	o.scheduleWriter(now, retryDelay)
 }
 
 func (o *outbox) deferUpdate(update groupUpdate, s *session) {
@@ -46,39 +68,48 @@ func (o *outbox) deferUpdate(update groupUpdate, s *session) {
 	ranges[s] = missed
 }
 
-// selectFetcher returns the servable session that is furthest behind, or nil if fewer than two
-// sessions lack records.
-func (d *deferredGroup) selectFetcher(now time.Duration) (fetcher *session) {
-	count := 0
+// findFurthestBehind returns that one of the servable sessions that lack records, and their number.
+func (d *deferredGroup) findFurthestBehind(now time.Duration) (furthest *session, count int) {
 	for s, missed := range d.ranges {
 		if missed.after < missed.last && s.isServable(now) {
-			if count++; fetcher == nil || missed.after < d.ranges[fetcher].after {
-				fetcher = s
+			if count++; furthest == nil || missed.after < d.ranges[furthest].after {
+				furthest = s
 			}
 		}
 	}
-	if count < 2 {
-		return nil
-	}
-	return fetcher
+	return furthest, count
 }
 
-// waitsForLease reports whether no session of d is servable or ended.
-func (d *deferredGroup) waitsForLease(now time.Duration) bool {
+// selectFetcher returns the session in whose name the gateway fetches, or nil if fewer than two
+// sessions lack records.
+func (d *deferredGroup) selectFetcher(now time.Duration) *session {
+	if fetcher, count := d.findFurthestBehind(now); count >= 2 {
+		return fetcher
+	}
+	return nil
+}
+
+// isResumable reports whether resumeGroup has work to do.
+func (o *outbox) isResumable(d *deferredGroup, now time.Duration) bool {
+	if d.isFetching || now < d.sharingDeadline && o.connection.subscribeCount.Load() > 0 {
+		return false
+	}
 	for s := range d.ranges {
 		if s.lease.isValid(now) || s.isEnded() {
-			return false
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // resumeGroup pushes the recent updates that the sessions of d lack. It then queues the next fetch of
 // d, or else notifies those of its sessions that are servable.
 func (o *outbox) resumeGroup(id groupID, d *deferredGroup, now time.Duration) {
-	for _, update := range o.connection.gateway.getGroupTable(id[:]).recent.listUpdates(id) {
-		if o.hasSpaceForPush(len(update.encoded)) {
-			o.appendMissedUpdate(d, update, now)
+	if furthest, count := d.findFurthestBehind(now); count > 0 {
+		for _, update := range o.connection.gateway.recent.listUpdatesAfter(id, d.ranges[furthest].after) {
+			if o.hasSpaceForPush(len(update.encoded)) {
+				o.appendMissedUpdate(d, update, now)
+			}
 		}
 	}
 	if d.isFetching = d.selectFetcher(now) != nil; d.isFetching {

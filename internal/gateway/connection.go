@@ -56,6 +56,8 @@ type connection struct {
 	sessions map[uint32]*session
 	// sessionCount excludes the ended sessions.
 	sessionCount atomic.Int32
+	// subscribeCount is the number of unanswered SubscribeRequests.
+	subscribeCount atomic.Int32
 	// shedAuthentication is the latest OVERLOADED refusal of an authentication, at shedTime.
 	shedAuthentication *korvelv1.Error
 	shedTime           time.Duration

@@ -12,10 +12,14 @@ import (
 
 // subscribeAfter subscribes to testGroup as a device does after a change of node.
 func (s *testSession) subscribeAfter(cursor uint64, maxRecordBytes uint32) *testSession {
+	s.expectCode(buildSubscribeAfter(cursor, maxRecordBytes), codeSuccess)
+	return s
+}
+
+func buildSubscribeAfter(cursor uint64, maxRecordBytes uint32) *korvelv1.Request {
 	request := buildSubscribe(testGroup)
 	request.GetSubscribe().Groups[0].Sequence, request.GetSubscribe().MaxRecordBytes = cursor, maxRecordBytes
-	s.expectCode(request, codeSuccess)
-	return s
+	return request
 }
 
 // With a third of the replicas lost, each write waits for the slower of the other two. The rate for
@@ -99,6 +103,71 @@ func TestArrivingMemberIsPushedRecentRecords(t *testing.T) {
 	})
 }
 
+func TestArrivingSessionsShareOneCopyOfAMissedRecord(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		const recordBytes = 32 << 10
+		b.appendRecord(testGroup, nil, []string{"kofi", "user0", "user1", "user2"}, nil)
+		for range minRecentSubscriberCount {
+			connectClient(t, g).openSession("kofi", testGroup)
+		}
+		b.appendRecord(testGroup, make([]byte, recordBytes), nil, nil)
+		sessions := openSessions(t, g, 3)
+		b.interceptReply.Store(new(func(_ shard.Request, send func()) { time.AfterFunc(maxSharingDelay/4, send) }))
+		for _, s := range sessions {
+			s.sendRequest(buildSubscribeAfter(1, 2*recordBytes))
+			synctest.Wait()
+		}
+		for _, s := range sessions {
+			s.expectPushes(2, 2)
+		}
+		if byteCount := sessions[0].receivedBytes.Load(); byteCount > 2*recordBytes || len(b.listServed()) > 0 {
+			t.Errorf("the connection received %d bytes after %d fetches, expected one copy and none", byteCount, len(b.listServed()))
+		}
+	})
+}
+
+// A leader that has just restarted reads every head from its disk.
+func TestNewRecordsDoNotWaitForAllHeadsAfterLeaderChange(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		const activeCount = 100
+		b.returnsMissedRecords = true
+		ids := createGroupsOfOneShard(b, g, 3*maxBatchSize)
+		s := connectClient(t, g).openSession("kofi", ids...)
+		for range maxChangedGroups {
+			b.appendRecord(testGroup, nil, nil, nil) // displaces the creations
+		}
+		appendRecords := func(ids []groupID) {
+			for _, id := range ids {
+				b.appendRecord(id, nil, nil, nil)
+			}
+		}
+		expectRecordCount := func(expected int) {
+			t.Helper()
+			if synctest.Wait(); len(s.getPushes().sequences) != expected {
+				t.Fatalf("the session received %d records, expected %d", len(s.getPushes().sequences), expected)
+			}
+		}
+		heads := b.holdReplies(servicepb.MethodGetHeads)
+		b.interceptPush.Store(new(func(func()) {}))
+		b.ChangeLeader(servicepb.LocateGroup(testLayout, testGroup[:]))
+		synctest.Wait()
+		appendRecords(ids[:activeCount])
+		b.interceptPush.Store(nil)
+		sendFirstBatch := <-heads
+		appendRecords(ids[activeCount:][:activeCount])
+		expectRecordCount(activeCount)
+		sendFirstBatch()
+		(<-heads)()
+		expectRecordCount(2 * activeCount)
+		(<-heads)()
+		service := b.publisher.lockService(servicepb.LocateGroup(testLayout, testGroup[:]))
+		defer service.mutex.Unlock()
+		if len(service.topics.wildcards) > 0 {
+			t.Error("the gateway is still pushed all events")
+		}
+	})
+}
+
 // P6
 func TestRecordsOfLapsedLeaseArePushedExceptToRevokedDevice(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
@@ -120,26 +189,26 @@ func TestRecordsOfLapsedLeaseArePushedExceptToRevokedDevice(t *testing.T) {
 
 func TestRecentUpdatesAreConsecutiveAndBounded(t *testing.T) {
 	const limitBytes, recordBytes = 1 << 20, 4 << 10
-	recent := &newGroupTable(limitBytes).recent
+	recent := newRecentUpdates(limitBytes)
 	addRecord := func(id groupID, sequence uint64, byteCount int) {
 		recent.addUpdate(newGroupUpdate(id, sequence, []*korvelv1.Record{{Sequence: sequence, Body: make([]byte, byteCount)}}))
 	}
 	for sequence := range uint64(100) {
 		addRecord(testGroup, sequence+1, recordBytes)
 	}
-	if count := len(recent.listUpdates(testGroup)); count*recordBytes > maxRecentBytesPerGroup || len(recent.listUpdatesAfter(testGroup, 97)) != 3 {
-		t.Errorf("the group has %d updates, expected the latest within %d bytes", count, maxRecentBytesPerGroup)
+	if recent.listUpdatesAfter(testGroup, 100-maxRecentBytesPerGroup/recordBytes) != nil || len(recent.listUpdatesAfter(testGroup, 97)) != 3 {
+		t.Errorf("expected only the latest %d bytes of the group", maxRecentBytesPerGroup)
 	}
 	if addRecord(testGroup, 102, recordBytes); recent.listUpdatesAfter(testGroup, 99) != nil {
 		t.Error("updates before a missing record were kept")
 	}
-	if addRecord(testGroup, 103, maxRecentBytesPerGroup); len(recent.listUpdates(testGroup)) > 0 {
+	if addRecord(testGroup, 103, maxRecentBytesPerGroup); recent.listUpdatesAfter(testGroup, 102) != nil {
 		t.Error("an update above the limit of a group was kept")
 	}
 	for index := range limitBytes / recordBytes {
 		addRecord(buildGroupID(index), 1, recordBytes)
 	}
-	if len(recent.listUpdates(buildGroupID(0))) > 0 {
+	if recent.listUpdatesAfter(buildGroupID(0), 0) != nil {
 		t.Errorf("the updates exceed %d bytes", limitBytes)
 	}
 }

@@ -65,6 +65,7 @@ type Gateway struct {
 	flusher    *flusher
 	sessions   sessionRegistry
 	chunks     *chunkCache
+	recent     *recentUpdates
 	metrics    *metrics
 
 	// unsubscribeMutex keeps thousands of ending sessions from queueing ahead of the feeds for their locks.
@@ -101,6 +102,7 @@ func Start(config Config) *Gateway {
 	g.admission.maxBytes, g.admission.seed = g.limits.MaxRequestBytes, maphash.MakeSeed()
 	g.metrics, g.chunks, g.flusher = newMetrics(), newChunkCache(), newFlusher()
 	g.inactiveSessions, _ = lru.NewWithEvict(int(g.limits.MaxSessions/inactiveSessionDivisor)+1, g.displaceSession) // The size is positive.
+	g.recent = newRecentUpdates(maxRecentBytes)
 	g.generation.Store(newConnectionGeneration())
 	for _, id := range g.layout.ListShards(shard.KindAccount) {
 		l := &lease{gateway: g, id: id, wake: make(wakeSignal, 1), sessions: map[string][]*session{}}
@@ -110,7 +112,7 @@ func Start(config Config) *Gateway {
 		g.startFeed(&table.feed, id, table)
 	}
 	for _, id := range g.layout.ListShards(shard.KindGroup) {
-		table := newGroupTable(maxRecentBytes / g.layout.CountShards(shard.KindGroup))
+		table := newGroupTable()
 		g.groupTables = append(g.groupTables, table)
 		g.startFeed(&table.feed, id, table)
 	}

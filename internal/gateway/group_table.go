@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -33,11 +32,12 @@ type groupTopic struct {
 // groupTable holds the subscriptions to the groups of one shard.
 type groupTable struct {
 	feed
-	topics     map[groupID]groupTopic
-	arena      keyArena
-	recent     recentUpdates
-	queued     subscriptionQueue
-	unverified []groupID
+	topics map[groupID]groupTopic
+	arena  keyArena
+	queued subscriptionQueue
+	// The heads of unverified topics are compared on a new stream. Those of changed ones, which
+	// probably lack records, do not wait behind them.
+	unverified, changed []groupID
 	// retried subscriptions do not wait behind queued ones again.
 	retried []groupSubscription
 	// inFlight holds the topics of the current request, which are kept even without subscribers.
@@ -47,11 +47,8 @@ type groupTable struct {
 	sessionBuffer   []*session
 }
 
-func newGroupTable(recentBytes int) *groupTable {
-	return &groupTable{
-		topics: map[groupID]groupTopic{}, inFlight: map[groupID]bool{}, earlyEvents: map[groupID][]*servicepb.GroupEvent{},
-		recent: recentUpdates{groups: group.NewCache[updateRun](recentBytes)},
-	}
+func newGroupTable() *groupTable {
+	return &groupTable{topics: map[groupID]groupTopic{}, inFlight: map[groupID]bool{}, earlyEvents: map[groupID][]*servicepb.GroupEvent{}}
 }
 
 func (t *groupTable) subscribe(subscription groupSubscription) {
@@ -91,7 +88,7 @@ func (t *groupTable) isIdle() bool {
 }
 
 func (t *groupTable) invalidateTopics() {
-	t.unverified = slices.AppendSeq(make([]groupID, 0, len(t.topics)), maps.Keys(t.topics))
+	t.unverified, t.changed = slices.AppendSeq(make([]groupID, 0, len(t.topics)), maps.Keys(t.topics)), nil
 }
 
 func (t *groupTable) failQueued(error) {
@@ -109,8 +106,9 @@ func (t *groupTable) failQueued(error) {
 // takeBatch requests one topic for each head comparison, and then one for each subscription.
 func (t *groupTable) takeBatch(request *servicepb.StreamRequest) func(*servicepb.HeadsResponse, error) {
 	request.UnsubscribeKeys, t.unsubscribeKeys = t.unsubscribeKeys, nil
-	ids, subscriptions := takeElements(&t.unverified, &t.feed), t.queued.takeBatch(&t.feed)
-	subscriptions = append(subscriptions, takeElements(&t.retried, &t.feed)...)
+	ids := append(takeElements(&t.changed, &t.feed), takeElements(&t.unverified, &t.feed)...)
+	subscriptions := append(t.queued.takeBatch(&t.feed), takeElements(&t.retried, &t.feed)...)
+	request.IsResubscribing = len(t.unverified) > 0
 	requested := make([]servicepb.GroupTopic, 0, len(ids)+len(subscriptions))
 	for _, id := range ids {
 		requested = append(requested, t.requestTopic(id, ""))
@@ -208,11 +206,11 @@ func (t *groupTable) pushRecentUpdates(subscription groupSubscription, lastAddit
 	if call == nil || lastAddition == 0 || s.notificationsOnly || s.isRefreshing() {
 		return cursor
 	}
-	for _, update := range t.recent.listUpdatesAfter(subscription.id, cursor) {
+	for _, update := range t.gateway.recent.listUpdatesAfter(subscription.id, cursor) {
 		if update.after+1 < lastAddition || call.recordBytes.Add(-int64(len(update.encoded))) < 0 {
 			break
 		}
-		s.connection.outbox.pushGroupUpdate(update, []*session{s}, now)
+		s.connection.outbox.pushMissedUpdate(update, s, now)
 		cursor = update.head
 	}
 	return cursor
@@ -239,6 +237,11 @@ func (t *groupTable) requeue(subscription groupSubscription) {
 
 func (t *groupTable) deliverPush(push *servicepb.Push) {
 	now := readClock()
+	for id := range slices.Chunk(push.ChangedGroupIds, korvelv1.GroupIDBytes) {
+		if _, found := t.topics[groupID(id)]; found {
+			t.markChanged(groupID(id))
+		}
+	}
 	for _, event := range push.GroupEvents {
 		id := groupID(event.GroupId)
 		if topic, found := t.topics[id]; found && len(event.Records) > 0 {
@@ -264,11 +267,15 @@ func (t *groupTable) deliverEvent(id groupID, topic *groupTopic, event *servicep
 	}
 }
 
+func (t *groupTable) markChanged(id groupID) {
+	t.changed = append(t.changed, id)
+	t.wake.notify()
+}
+
 func (t *groupTable) holdEarlyEvent(id groupID, event *servicepb.GroupEvent) {
 	events := t.earlyEvents[id]
 	if len(events) == 0 {
-		t.unverified = append(t.unverified, id)
-		t.wake.notify()
+		t.markChanged(id)
 	}
 	t.earlyEvents[id] = append(events[max(0, len(events)+1-maxEarlyEvents):], event)
 }
@@ -295,7 +302,7 @@ func (t *groupTable) fanOut(sessions []*session, id groupID, head uint64, record
 	t.gateway.metrics.deliveries.Add(float64(len(sessions)))
 	update, pushCount := newGroupUpdate(id, head, records), int64(0)
 	if len(sessions) >= minRecentSubscriberCount && len(records) > 0 {
-		t.recent.addUpdate(update)
+		t.gateway.recent.addUpdate(update)
 	}
 	for ; len(sessions) > 0; pushCount++ {
 		connection, count := sessions[0].connection, 1

@@ -189,7 +189,7 @@ func (o *outbox) appendDeferred(now time.Duration) {
 		}
 	}
 	for id, deferred := range o.deferredGroups {
-		if !deferred.isFetching && !deferred.waitsForLease(now) {
+		if o.isResumable(deferred, now) {
 			o.resumeGroup(id, deferred, now)
 		}
 	}

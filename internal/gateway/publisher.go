@@ -12,8 +12,12 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// streamTimeout is how long a leader keeps a stream whose gateway sends no request.
-const streamTimeout = 20 * streamPollInterval
+const (
+	// streamTimeout is how long a leader keeps a stream whose gateway sends no request.
+	streamTimeout = 20 * streamPollInterval
+	// maxChangedGroups exceeds twice the writes that wait for a busy shard during an election.
+	maxChangedGroups = 8192
+)
 
 // Publisher is the leader's side of push: it sends each event once to every gateway that
 // subscribed to its topic. The zero value is ready for use.
@@ -48,6 +52,7 @@ func (p *Publisher) PublishGroupEvents(id shard.ID, events []*servicepb.GroupEve
 	defer service.mutex.Unlock()
 	var recipients []*pushStream
 	for _, event := range events {
+		service.recordChangedGroup(event.GroupId)
 		for stream := range service.topics.findStreams(topicKey(event.GroupId)) {
 			if stream.batch == nil {
 				recipients = append(recipients, stream)
@@ -90,6 +95,8 @@ type publishingService struct {
 	mutex   sync.Mutex
 	streams map[shard.NodeID]*pushStream
 	topics  topicIndex
+	// changedGroupIDs is Push.changed_group_ids.
+	changedGroupIDs []byte
 }
 
 // pushStream is one gateway's subscription during one leadership.
@@ -97,6 +104,7 @@ type pushStream struct {
 	node          shard.NodeID
 	id            uint64
 	slot          int
+	isWildcard    bool
 	requestNumber uint64
 	pushCount     uint64
 	expiry        *time.Timer
@@ -171,7 +179,18 @@ func (s *publishingService) applyStreamRequest(leadership context.Context, node 
 	if request.ReceivedPushCount != stream.pushCount {
 		s.sendNextPush(stream, &servicepb.Push{}) // exposes the loss of the latest push
 	}
+	if s.topics.setWildcard(stream, request.IsResubscribing) && request.IsResubscribing {
+		s.sendNextPush(stream, &servicepb.Push{ChangedGroupIds: s.changedGroupIDs})
+	}
 	return true
+}
+
+// recordChangedGroup keeps the newer half of a full list.
+func (s *publishingService) recordChangedGroup(id []byte) {
+	if size := len(s.changedGroupIDs); size == maxChangedGroups*korvelv1.GroupIDBytes {
+		s.changedGroupIDs = append(s.changedGroupIDs[:0], s.changedGroupIDs[size/2:]...)
+	}
+	s.changedGroupIDs = append(s.changedGroupIDs, id...)
 }
 
 func (s *publishingService) subscribeStream(stream *pushStream, request *servicepb.HeadsRequest) {

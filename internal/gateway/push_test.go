@@ -89,17 +89,22 @@ func TestSubscriptionsSurviveLeaderChange(t *testing.T) {
 	})
 }
 
+// createGroupsOfOneShard creates groups of the user kofi on the shard of testGroup.
+func createGroupsOfOneShard(b *backend, g *Gateway, count int) (ids []groupID) {
+	for selectGroup := newGroupGenerator(); len(ids) < count; {
+		if id := selectGroup(); g.getGroupTable(id[:]) == g.getGroupTable(testGroup[:]) {
+			ids = append(ids, id)
+			b.appendRecord(id, nil, []string{"kofi"}, nil)
+		}
+	}
+	return ids
+}
+
 // The new stream carries pushes before the gateway has compared all heads, which takes several requests.
 func TestRecordsMissedInLeaderChangeArePushed(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 		b.returnsMissedRecords = true
-		var ids []groupID
-		for selectGroup := newGroupGenerator(); len(ids) < 3*maxBatchSize; {
-			if id := selectGroup(); g.getGroupTable(id[:]) == g.getGroupTable(testGroup[:]) {
-				ids = append(ids, id)
-				b.appendRecord(id, nil, []string{"kofi"}, nil)
-			}
-		}
+		ids := createGroupsOfOneShard(b, g, 3*maxBatchSize)
 		s := connectClient(t, g).openSession("kofi", ids...)
 		b.appendRecord(ids[0], nil, nil, nil)
 		s.expectPushes(2, 2)

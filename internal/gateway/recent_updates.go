@@ -10,19 +10,23 @@ import (
 const (
 	// maxRecentBytes bounds the recent updates of a gateway, and maxRecentBytesPerGroup those of a group.
 	maxRecentBytes         = 32 << 20
-	maxRecentBytesPerGroup = 64 << 10
+	maxRecentBytesPerGroup = 256 << 10
 	// recentUpdateOverheadBytes is charged for each update in addition to its encoding.
 	recentUpdateOverheadBytes = 128
 	// Most records have one subscriber on a gateway, and a device that arrives seldom needs those.
 	minRecentSubscriberCount = 2
 )
 
-// recentUpdates keeps the latest pushes of a shard's groups. A session that missed a few seconds,
+// recentUpdates keeps the latest pushes of each group. A session that missed a few seconds,
 // because it moved from a failed node or its lease lapsed, gets them without a fetch from the leader.
 // See journal/reconnects.md.
 type recentUpdates struct {
 	mutex  sync.Mutex
 	groups *group.Cache[updateRun]
+}
+
+func newRecentUpdates(limitBytes int) *recentUpdates {
+	return &recentUpdates{groups: group.NewCache[updateRun](limitBytes)}
 }
 
 // updateRun holds consecutive updates. Its elements are never overwritten, so readers need no lock.
@@ -48,20 +52,15 @@ func (r *recentUpdates) addUpdate(update groupUpdate) {
 	r.groups.Put(update.id, run, run.byteCount+recentUpdateOverheadBytes)
 }
 
-// listUpdates returns consecutive updates of a group, which may end before its head.
-func (r *recentUpdates) listUpdates(id groupID) []groupUpdate {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	run, _ := r.groups.Peek(id)
-	return run.updates
-}
-
-// listUpdatesAfter returns the suffix of listUpdates that directly follows cursor, or nil.
+// listUpdatesAfter returns consecutive updates that directly follow cursor, or nil. They may end
+// before the group's head.
 func (r *recentUpdates) listUpdatesAfter(id groupID, cursor uint64) []groupUpdate {
-	updates := r.listUpdates(id)
+	r.mutex.Lock()
+	run, _ := r.groups.Peek(id)
+	r.mutex.Unlock()
 	// An update may have several records, and a device ignores those up to its cursor.
-	if index := slices.IndexFunc(updates, func(update groupUpdate) bool { return update.after <= cursor && cursor < update.head }); index >= 0 {
-		return updates[index:]
+	if index := slices.IndexFunc(run.updates, func(update groupUpdate) bool { return update.after <= cursor && cursor < update.head }); index >= 0 {
+		return run.updates[index:]
 	}
 	return nil
 }

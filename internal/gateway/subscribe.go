@@ -55,6 +55,7 @@ func (s *session) subscribe(r request) *korvelv1.Error {
 			call.permit.release()
 			return
 		}
+		s.connection.subscribeCount.Add(1)
 		call.pendingCount.Store(groupCount + 1)
 		for index := range subscriptions {
 			g.getGroupTable(subscriptions[index].id[:]).subscribe(subscriptions[index])
@@ -90,9 +91,10 @@ func (c *subscribeCall) parseSubscriptions(s *session, encoded []byte) (subscrip
 	return subscriptions, refusal
 }
 
-// finishGroup responds after the last group, behind the updates that the call caused.
+// finishGroup responds after the last group, behind the notifications that the call caused.
 func (c *subscribeCall) finishGroup() {
 	if c != nil && c.pendingCount.Add(-1) == 0 {
+		c.outbox.connection.subscribeCount.Add(-1)
 		c.outbox.endFrame()
 		c.outbox.sendResponse(c.id, nil)
 		c.permit.release()

@@ -22,6 +22,8 @@ func hashUser(user []byte) topicKey {
 type topicIndex struct {
 	slots []*pushStream // nil where free
 	masks map[topicBlock]uint32
+	// wildcards are the streams that receive every topic.
+	wildcards []*pushStream
 }
 
 type topicBlock struct {
@@ -41,6 +43,7 @@ func (x *topicIndex) addStream(stream *pushStream) {
 // removeStream takes time in proportion to all topics.
 func (x *topicIndex) removeStream(stream *pushStream) {
 	x.slots[stream.slot] = nil
+	x.setWildcard(stream, false)
 	block, bit := locateSlot(stream)
 	for entry, mask := range x.masks {
 		if entry.block == block && mask&bit != 0 {
@@ -51,6 +54,20 @@ func (x *topicIndex) removeStream(stream *pushStream) {
 
 func locateSlot(stream *pushStream) (block, bit uint32) {
 	return uint32(stream.slot / slotsPerBlock), 1 << (stream.slot % slotsPerBlock)
+}
+
+// setWildcard reports whether it changed stream.
+func (x *topicIndex) setWildcard(stream *pushStream, isWildcard bool) bool {
+	switch {
+	case stream.isWildcard == isWildcard:
+		return false
+	case isWildcard:
+		x.wildcards = append(x.wildcards, stream)
+	default:
+		x.wildcards = slices.DeleteFunc(x.wildcards, func(other *pushStream) bool { return other == stream })
+	}
+	stream.isWildcard = isWildcard
+	return true
 }
 
 func (x *topicIndex) subscribe(key topicKey, stream *pushStream) {
@@ -70,9 +87,14 @@ func (x *topicIndex) unsubscribe(key topicKey, stream *pushStream) {
 
 func (x *topicIndex) findStreams(key topicKey) iter.Seq[*pushStream] {
 	return func(yield func(*pushStream) bool) {
+		for _, stream := range x.wildcards {
+			if !yield(stream) {
+				return
+			}
+		}
 		for first := 0; first < len(x.slots); first += slotsPerBlock {
 			for mask := x.masks[topicBlock{key, uint32(first / slotsPerBlock)}]; mask != 0; mask &= mask - 1 {
-				if !yield(x.slots[first+bits.TrailingZeros32(mask)]) {
+				if stream := x.slots[first+bits.TrailingZeros32(mask)]; !stream.isWildcard && !yield(stream) {
 					return
 				}
 			}

@@ -1225,6 +1225,8 @@ type StreamRequest struct {
 	// Applied before subscribe.
 	UnsubscribeKeys [][]byte      `protobuf:"bytes,4,rep,name=unsubscribe_keys,json=unsubscribeKeys,proto3" json:"unsubscribe_keys,omitempty"`
 	Subscribe       *HeadsRequest `protobuf:"bytes,5,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
+	// The gateway has yet to subscribe to some of its groups again. Until then it is pushed all events.
+	IsResubscribing bool `protobuf:"varint,6,opt,name=is_resubscribing,json=isResubscribing,proto3" json:"is_resubscribing,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1294,6 +1296,13 @@ func (x *StreamRequest) GetSubscribe() *HeadsRequest {
 	return nil
 }
 
+func (x *StreamRequest) GetIsResubscribing() bool {
+	if x != nil {
+		return x.IsResubscribing
+	}
+	return false
+}
+
 type StreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The leader does not have the stream. The gateway opens another and subscribes again.
@@ -1358,8 +1367,10 @@ type Push struct {
 	GroupEvents   []*GroupEvent     `protobuf:"bytes,4,rep,name=group_events,json=groupEvents,proto3" json:"group_events,omitempty"`
 	User          string            `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
 	AccountUpdate *v1.AccountUpdate `protobuf:"bytes,6,opt,name=account_update,json=accountUpdate,proto3" json:"account_update,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The concatenated IDs of the groups of the latest events before is_resubscribing took effect.
+	ChangedGroupIds []byte `protobuf:"bytes,7,opt,name=changed_group_ids,json=changedGroupIds,proto3" json:"changed_group_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Push) Reset() {
@@ -1430,6 +1441,13 @@ func (x *Push) GetUser() string {
 func (x *Push) GetAccountUpdate() *v1.AccountUpdate {
 	if x != nil {
 		return x.AccountUpdate
+	}
+	return nil
+}
+
+func (x *Push) GetChangedGroupIds() []byte {
+	if x != nil {
+		return x.ChangedGroupIds
 	}
 	return nil
 }
@@ -1622,16 +1640,17 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\arecords\x18\x02 \x03(\v2\x11.korvel.v1.RecordR\arecords\"+\n" +
 	"\x0eRenewalRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\"\a\n" +
-	"\x05Empty\"\xea\x01\n" +
+	"\x05Empty\"\x95\x02\n" +
 	"\rStreamRequest\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12.\n" +
 	"\x13received_push_count\x18\x03 \x01(\x04R\x11receivedPushCount\x12)\n" +
 	"\x10unsubscribe_keys\x18\x04 \x03(\fR\x0funsubscribeKeys\x12:\n" +
-	"\tsubscribe\x18\x05 \x01(\v2\x1c.korvel.service.HeadsRequestR\tsubscribe\"C\n" +
+	"\tsubscribe\x18\x05 \x01(\v2\x1c.korvel.service.HeadsRequestR\tsubscribe\x12)\n" +
+	"\x10is_resubscribing\x18\x06 \x01(\bR\x0fisResubscribing\"C\n" +
 	"\x0eStreamResponse\x12\x1b\n" +
 	"\tis_closed\x18\x01 \x01(\bR\bisClosed\x12\x14\n" +
-	"\x05heads\x18\x02 \x01(\fR\x05heads\"\xf3\x01\n" +
+	"\x05heads\x18\x02 \x01(\fR\x05heads\"\x9f\x02\n" +
 	"\x04Push\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
 	"\tstream_id\x18\x02 \x01(\x04R\bstreamId\x12\x1f\n" +
@@ -1639,7 +1658,8 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"pushNumber\x12=\n" +
 	"\fgroup_events\x18\x04 \x03(\v2\x1a.korvel.service.GroupEventR\vgroupEvents\x12\x12\n" +
 	"\x04user\x18\x05 \x01(\tR\x04user\x12?\n" +
-	"\x0eaccount_update\x18\x06 \x01(\v2\x18.korvel.v1.AccountUpdateR\raccountUpdate\"@\n" +
+	"\x0eaccount_update\x18\x06 \x01(\v2\x18.korvel.v1.AccountUpdateR\raccountUpdate\x12*\n" +
+	"\x11changed_group_ids\x18\a \x01(\fR\x0fchangedGroupIds\"@\n" +
 	"\x0fChunkedResponse\x12-\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x15.korvel.service.ChunkR\x06chunks\"3\n" +
 	"\x05Chunk\x12\x12\n" +

@@ -556,6 +556,7 @@ func (m *StreamRequest) CloneVT() *StreamRequest {
 	r.RequestNumber = m.RequestNumber
 	r.ReceivedPushCount = m.ReceivedPushCount
 	r.Subscribe = m.Subscribe.CloneVT()
+	r.IsResubscribing = m.IsResubscribing
 	if rhs := m.UnsubscribeKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -620,6 +621,11 @@ func (m *Push) CloneVT() *Push {
 		} else {
 			r.AccountUpdate = proto.Clone(rhs).(*v1.AccountUpdate)
 		}
+	}
+	if rhs := m.ChangedGroupIds; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ChangedGroupIds = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1970,6 +1976,16 @@ func (m *StreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsResubscribing {
+		i--
+		if m.IsResubscribing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Subscribe != nil {
 		size, err := m.Subscribe.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2086,6 +2102,13 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ChangedGroupIds) > 0 {
+		i -= len(m.ChangedGroupIds)
+		copy(dAtA[i:], m.ChangedGroupIds)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChangedGroupIds)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.AccountUpdate != nil {
 		if vtmsg, ok := interface{}(m.AccountUpdate).(interface {
@@ -2747,6 +2770,9 @@ func (m *StreamRequest) SizeVT() (n int) {
 		l = m.Subscribe.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsResubscribing {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2801,6 +2827,10 @@ func (m *Push) SizeVT() (n int) {
 		} else {
 			l = proto.Size(m.AccountUpdate)
 		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ChangedGroupIds)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5925,6 +5955,26 @@ func (m *StreamRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsResubscribing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsResubscribing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6246,6 +6296,40 @@ func (m *Push) UnmarshalVT(dAtA []byte) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AccountUpdate); err != nil {
 					return err
 				}
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedGroupIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangedGroupIds = append(m.ChangedGroupIds[:0], dAtA[iNdEx:postIndex]...)
+			if m.ChangedGroupIds == nil {
+				m.ChangedGroupIds = []byte{}
 			}
 			iNdEx = postIndex
 		default:
