@@ -48,7 +48,8 @@ P7 first accepted any gap, so an SDK that dropped readable messages and reported
 The last run of `audit.toml` before this change had 10,163 messages in gaps: 9,913 encrypted before the reader's join and, by the
 second option, 250 after a commit of the reader's own stolen device. We expected restored stores and the stolen device's messages
 to need causes of their own, but no run has shown such a gap. We overlooked the SDK that keeps running on the stolen device: the thief's
-inner commits make it resync in the inner group, and it then cannot derive its user's leaves. That documented gap was a false violation in one run.
+inner commits make it resync in the inner group, and it then cannot derive its user's leaves. That documented gap was a false violation in two runs.
+The first fix excused every gap of a stolen device. The cause now needs the inner resync and a new leaf of that user at the gap.
 
 Three bugs were planted in the SDK, one at a time. No other check reported any of them.
 

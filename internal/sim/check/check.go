@@ -49,7 +49,8 @@ type run struct {
 	devicesByUser map[uint32][]*history.Device
 	exposures     map[deviceGroup]*history.Exposure // by stolen device
 	lockouts      map[uint64]lockout                // by commit digest
-	stolenDevices map[uint32]bool
+	// resyncedCopies holds the stolen devices whose SDK had to resync in the inner group.
+	resyncedCopies map[uint32]bool
 
 	leafKeyMutex     sync.Mutex
 	commitsByLeafKey map[uint64]uint64
@@ -58,15 +59,20 @@ type run struct {
 func newRun(common *history.History) *run {
 	r := &run{
 		common: common, devices: map[uint32]*history.Device{}, devicesByUser: map[uint32][]*history.Device{},
-		exposures: map[deviceGroup]*history.Exposure{}, lockouts: map[uint64]lockout{}, stolenDevices: map[uint32]bool{},
+		exposures: map[deviceGroup]*history.Exposure{}, lockouts: map[uint64]lockout{}, resyncedCopies: map[uint32]bool{},
 		commitsByLeafKey: map[uint64]uint64{},
 	}
 	for _, device := range common.Devices {
 		r.devices[device.Index] = device
 		r.devicesByUser[device.User] = append(r.devicesByUser[device.User], device)
 	}
+	for _, attempt := range common.Attempts {
+		// A history has reads only of stolen devices.
+		if attempt.Name == "GetInnerGroup" {
+			r.resyncedCopies[attempt.Device] = true
+		}
+	}
 	for _, revocation := range common.Revocations {
-		r.stolenDevices[revocation.StolenDevice] = true
 		for _, exposure := range revocation.Exposures {
 			r.exposures[deviceGroup{revocation.StolenDevice, exposure.Group}] = exposure
 		}

@@ -85,6 +85,19 @@ func findGapCause(changes []accessChange, sequence, epoch uint64) GapCause {
 	return GapNotMember
 }
 
+// hasNewLeaf reports whether a commit in [first, last] adds user or was sent by one of its devices.
+func (c *checker) hasNewLeaf(g *group, user uint32, first, last uint64) bool {
+	isOwnCommit := func(a *history.Attempt) bool {
+		return a.Operation == history.Attempt_COMMIT && c.devices[a.Device].GetUser() == user
+	}
+	for sequence := first; sequence <= last; sequence++ {
+		if slices.ContainsFunc(g.attemptsByDigest[g.getRecord(sequence).GetDigest()], isOwnCommit) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(g.leavesByUser[user], func(leaf *history.LeafChange) bool { return first <= leaf.Sequence && leaf.Sequence <= last })
+}
+
 // checkGaps checks that no gap of stream covers a message that the device could read (P7). The causes
 // come from the final log and from the stolen devices, never from the SDK under test.
 func (c *checker) checkGaps(stream *history.Stream) {
@@ -92,12 +105,13 @@ func (c *checker) checkGaps(stream *history.Stream) {
 	if g == nil || len(stream.Gaps) == 0 {
 		return
 	}
-	changes := c.listAccessChanges(g, c.devices[stream.Device].GetUser())
+	user := c.devices[stream.Device].GetUser()
+	changes := c.listAccessChanges(g, user)
 	for _, gap := range stream.Gaps {
 		var readable []uint64
 		for _, sequence := range g.listMessages(gap.First, gap.Last) {
 			cause := findGapCause(changes, sequence, g.getRecord(sequence).Epoch)
-			if cause == GapUnexplained && c.stolenDevices[stream.Device] {
+			if cause == GapUnexplained && c.resyncedCopies[stream.Device] && c.hasNewLeaf(g, user, gap.First-1, sequence) {
 				cause = GapCopiedStore
 			}
 			if c.GapCounts[cause]++; c.isViolated("P7", cause != GapUnexplained) {

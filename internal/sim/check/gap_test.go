@@ -70,10 +70,23 @@ func TestGapNeedsACause(t *testing.T) {
 	}
 }
 
-func TestStolenDeviceMayLoseSecretsToItsCopy(t *testing.T) {
-	h := buildGapHistory("create message")
-	h.Revocations[0].StolenDevice = 0
-	if result := checkHistory(t, h); result.GapCounts[GapCopiedStore] != 1 || result.ViolationCounts["P7"] != 0 {
-		t.Errorf("result = %+v, expected one gap of a copied store and no violation of P7", result)
+func TestCopiedStoreNeedsAnInnerResyncAndANewLeaf(t *testing.T) {
+	const join, ownCommit, otherCommit = 2, 4, 6
+	for _, test := range []struct {
+		request         string
+		precedingCommit uint64
+		expected        GapCause
+	}{
+		{"GetInnerGroup", join, GapCopiedStore},
+		{"GetInnerGroup", ownCommit, GapCopiedStore},
+		{"GetInnerGroup", otherCommit, GapUnexplained},
+		{"Fetch", ownCommit, GapUnexplained},
+	} {
+		h := buildGapHistory("join message commit message commit message")
+		h.Attempts = []*history.Attempt{{Name: test.request}, {Operation: history.Attempt_COMMIT, Sequence: ownCommit, Digest: ownCommit}}
+		h.Streams[0].Gaps[0] = &history.Span{First: test.precedingCommit + 1, Last: test.precedingCommit + 1}
+		if counts := checkHistory(t, h).GapCounts; counts[test.expected] != 1 {
+			t.Errorf("%+v: gaps = %v", test, counts)
+		}
 	}
 }
