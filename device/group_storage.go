@@ -16,7 +16,7 @@ import (
 const (
 	// maxInlineLeaves is the largest tree that is stored whole with each change.
 	maxInlineLeaves = 8
-	chunkBytes      = 4 << 10
+	chunkBytes      = 16 << 10
 )
 
 // storedTree describes a tree in the store: a snapshot in chunks, which load on demand, and deltas.
