@@ -26,7 +26,7 @@ const (
 	defaultSelfUpdateInterval = 7 * 24 * time.Hour
 	defaultTakeoverTimeout    = 1500 * time.Millisecond
 	defaultMaxReplayRecords   = 4
-	defaultMaxLoadedGroups    = 512
+	defaultMaxLoadedGroups    = 256
 
 	downloadMutexCount = 1024
 	parsedCommitCount  = 4096
@@ -66,7 +66,7 @@ type Config struct {
 	// journal/replay-or-resync.md.
 	MaxReplayRecords uint64
 	// MaxLoadedGroups bounds the groups whose state stays in memory if there is a Store. Zero means
-	// 512. A higher value trades memory for refresh time; see journal/device-storage.md.
+	// 256. A higher value trades memory for refresh time; see journal/device-storage.md.
 	MaxLoadedGroups int
 	// DisableSharedRefresh makes this device leave a sibling's refresh alone until that stalls, for
 	// example on a metered link. See journal/shared-refresh.md.
@@ -127,10 +127,20 @@ func NewShared(cacheEntries int) *Shared {
 	if cacheEntries > 0 {
 		s.volatileConfig.Cache = mls.NewCache(cacheEntries)
 		// Most receivers of a commit hold a slot only to wait for the one that verifies it.
-		s.limiter.freeSlots *= 4
+		s.limiter.slotCount *= 4
 		s.parsedCommits = make([]atomic.Pointer[parsedCommit], parsedCommitCount)
 	}
 	return s
+}
+
+// SetSlotCount bounds the concurrent computations to count, or to one if count is lower, and returns
+// the previous bound. The default occupies every core during a backlog, which delays sends and the
+// network. A process that shares its cores should set less than GOMAXPROCS; see journal/one-machine.md.
+func (s *Shared) SetSlotCount(count int) (previous int) {
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	previous, s.limiter.slotCount = s.limiter.slotCount, max(count, 1)
+	return previous
 }
 
 // CountQueuedJobs returns the number of computations that wait for a CPU slot.

@@ -46,14 +46,14 @@ type cpuLimiter struct {
 	// handoff passes a job to an idle goroutine.
 	handoff chan func()
 
-	mutex     sync.Mutex
-	freeSlots int
-	jobs      [priorityCount][]func()
-	turnCount uint
+	mutex                    sync.Mutex
+	slotCount, busySlotCount int
+	jobs                     [priorityCount][]func()
+	turnCount                uint
 }
 
 func newCPULimiter(slotCount int) *cpuLimiter {
-	return &cpuLimiter{handoff: make(chan func()), freeSlots: slotCount}
+	return &cpuLimiter{handoff: make(chan func()), slotCount: slotCount}
 }
 
 // run calls work in a slot, at the priority of ctx. The caller must hold no state mutex, and work
@@ -74,12 +74,12 @@ func (l *cpuLimiter) run(ctx context.Context, work func() error) error {
 // submit is run for a caller that does not wait.
 func (l *cpuLimiter) submit(level priority, job func()) {
 	l.mutex.Lock()
-	if l.freeSlots == 0 {
+	if l.busySlotCount >= l.slotCount {
 		l.jobs[level] = append(l.jobs[level], job)
 		l.mutex.Unlock()
 		return
 	}
-	l.freeSlots--
+	l.busySlotCount++
 	l.mutex.Unlock()
 	select {
 	case l.handoff <- job:
@@ -118,7 +118,7 @@ func (l *cpuLimiter) takeJobs() []func() {
 		preferred = priorityHandshakes
 	}
 	for _, level := range [...]priority{priorityRetry, priorityRefresh, preferred, priorityNormal, priorityMessages, priorityHandshakes} {
-		if queue := l.jobs[level]; len(queue) > 0 {
+		if queue := l.jobs[level]; len(queue) > 0 && l.busySlotCount <= l.slotCount {
 			count := 1
 			if level < priorityRefresh {
 				count = min(1+len(queue)/backlogPerExtraJob, maxJobsPerTurn)
@@ -127,6 +127,6 @@ func (l *cpuLimiter) takeJobs() []func() {
 			return queue[:count]
 		}
 	}
-	l.freeSlots++
+	l.busySlotCount--
 	return nil
 }

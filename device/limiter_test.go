@@ -3,7 +3,10 @@ package device
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestLimiterOrdersQueuesWithoutStarvingAny(t *testing.T) {
@@ -30,4 +33,29 @@ func TestLimiterOrdersQueuesWithoutStarvingAny(t *testing.T) {
 			t.Errorf("the first job of priority %d ran at index %d, expected at most %d", level, index, maxIndex)
 		}
 	}
+}
+
+func TestLowerSlotCountAppliesToQueuedJobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const jobCount = 8
+		shared, release := &Shared{limiter: newCPULimiter(3)}, make(chan struct{})
+		var runningCount atomic.Int32
+		for range jobCount {
+			shared.limiter.submit(priorityMessages, func() {
+				runningCount.Add(1)
+				<-release
+				runningCount.Add(-1)
+			})
+		}
+		if previous := shared.SetSlotCount(0); previous != 3 {
+			t.Errorf("SetSlotCount returned %d, expected 3", previous)
+		}
+		for finishedCount, expected := range [jobCount]int32{3, 2, 1, 1, 1, 1, 1, 1} {
+			if synctest.Wait(); runningCount.Load() != expected {
+				t.Errorf("%d jobs run after %d have finished, expected %d", runningCount.Load(), finishedCount, expected)
+			}
+			release <- struct{}{}
+		}
+		time.Sleep(2 * slotIdleTimeout)
+	})
 }

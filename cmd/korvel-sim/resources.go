@@ -15,8 +15,8 @@ const (
 	gcPercent = 400
 	// memoryLimitFraction of the machine's memory makes the collector work harder instead.
 	memoryLimitFraction = 0.7
-	// niceIncrement gives a thread of a sibling, node or probe three times the weight of a worker's.
-	niceIncrement = 5
+	// niceIncrement gives a thread of a sibling, node or probe nine times the weight of a worker's.
+	niceIncrement = 10
 )
 
 // limitResources leaves memory and CPU time to the processes that the simulator measures.

@@ -72,6 +72,20 @@ func TestSetupCommitsAddEveryMemberOnce(t *testing.T) {
 	}
 }
 
+func TestOperationIsDescribedWithItsGroupClass(t *testing.T) {
+	p := buildPlan(t, "headline", 1)
+	pair := slices.IndexFunc(p.Organizations[0].Groups, func(group Group) bool { return len(group.Members) == 2 })
+	for expected, operation := range map[string]Operation{
+		"reconnect":                            {Kind: OperationReconnect},
+		"update in a hot group of 200 members": {Kind: OperationUpdate, Group: 1},
+		"send in a group of 2-10 members":      {Kind: OperationSend, Group: pair},
+	} {
+		if actual := p.DescribeOperation(operation); actual != expected {
+			t.Errorf("DescribeOperation = %q, expected %q", actual, expected)
+		}
+	}
+}
+
 func TestTrafficMatchesRatesAndMembership(t *testing.T) {
 	p := buildPlan(t, "faults", 1)
 	p.Workload.Duration.Duration = time.Minute

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -41,6 +42,22 @@ type Operation struct {
 	// Target is the user who is added or removed.
 	Target       int
 	MessageBytes int
+}
+
+// DescribeOperation returns the kind of operation and the class of its group, for counting failures.
+func (p *Plan) DescribeOperation(operation Operation) string {
+	if operation.Kind == OperationReconnect {
+		return operation.Kind.String()
+	}
+	first, memberCount := p.Organizations[0], len(p.FindGroup(uint64(operation.Group)).Members)
+	if operation.Group%len(p.Organizations) == 0 && operation.Group/len(p.Organizations) < first.hotGroupCount {
+		return fmt.Sprintf("%v in a hot group of %d members", operation.Kind, memberCount)
+	}
+	maxMemberCount := 10
+	for maxMemberCount < memberCount {
+		maxMemberCount *= 10
+	}
+	return fmt.Sprintf("%v in a group of %d-%d members", operation.Kind, maxMemberCount/10+1, maxMemberCount)
 }
 
 type membershipKey struct {

@@ -15,7 +15,8 @@ const (
 )
 
 const sharingDescription = "Background devices of one worker share connections, public tree nodes and " +
-	"signature verification results, but no secrets or decryption. Siblings of revoked users share nothing."
+	"signature verification results, but no secrets or decryption. Siblings of revoked users share nothing. " +
+	"On Linux a worker has a lower CPU priority than the nodes, siblings and probe that it starts; with the privilege to undo that, so has a sibling outside its own revocation."
 
 // Build returns the report of h, which has at least one summary, and of the result of its check.
 func Build(h *history.History, result *check.Result) *Report {

@@ -25,6 +25,7 @@ const (
 
 // metrics collects a worker's history.Summary. It is safe for concurrent use.
 type metrics struct {
+	plan     *plan.Plan
 	duration time.Duration
 	// startTime is the history time at which the measured phase starts; zero during set-up.
 	startTime     atomic.Int64
@@ -38,8 +39,9 @@ type metrics struct {
 	summary *history.Summary
 }
 
-func newMetrics(duration time.Duration) *metrics {
-	m := &metrics{duration: duration, summary: &history.Summary{Counters: map[string]float64{}, Failures: map[string]uint64{}, ScheduleLag: &history.Histogram{}}}
+func newMetrics(p *plan.Plan) *metrics {
+	duration := p.Workload.Duration.Duration
+	m := &metrics{plan: p, duration: duration, summary: &history.Summary{Counters: map[string]float64{}, Failures: map[string]uint64{}, ScheduleLag: &history.Histogram{}}}
 	m.summary.Seconds, m.summary.Requests = history.NewSeconds(duration), map[string]uint64{}
 	for index := range m.deliveries {
 		m.deliveries[index].bySecond = make([]history.Histogram, len(m.summary.Seconds))
@@ -92,7 +94,7 @@ func (m *metrics) addOperation(operation plan.Operation, lag, latency time.Durat
 	case errors.Is(err, device.ErrNotMember), errors.Is(err, device.ErrAlreadyMember):
 		m.summary.Counters[report.CounterSuperseded]++
 	case err != nil:
-		m.summary.Failures[operation.Kind.String()+": "+describeCause(err)]++
+		m.summary.Failures[m.plan.DescribeOperation(operation)+": "+describeCause(err)]++
 	case operation.Kind != plan.OperationReconnect:
 		m.summary.Seconds[operation.At/time.Second].Acknowledgements.Add(latency)
 		if operation.At+latency > m.duration {

@@ -79,12 +79,12 @@ func (r *revocation) addTrigger(fraction float64, runAction func()) {
 // runScenario steals the device, reports it at reportTime, and returns when the revocation is done
 // or has timed out. The timeout starts once healed is closed and every sibling has started.
 func (r *revocation) runScenario(ctx context.Context, reportTime time.Time, healed <-chan struct{}) {
-	r.setSiblingNiceIncrement(idleNiceIncrement)
+	r.setSiblingResources(ctx, idleCoreCount, idleNiceIncrement)
 	if !sleepUntil(ctx, reportTime.Add(-theftLeadTime)) {
 		return
 	}
-	r.setSiblingNiceIncrement(0)
-	defer r.setSiblingNiceIncrement(idleNiceIncrement)
+	r.setSiblingResources(ctx, r.SiblingCores, 0)
+	defer r.setSiblingResources(ctx, idleCoreCount, idleNiceIncrement)
 	for _, s := range r.siblings {
 		if s.commitCount.Store(0); s.state == workload.SiblingCold {
 			r.stopSibling(s)

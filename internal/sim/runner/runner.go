@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -33,6 +34,9 @@ const (
 	operationTimeout = time.Minute
 	// stepTimeout bounds one task of set-up or verification.
 	stepTimeout = 10 * time.Minute
+	// backgroundCoreFraction bounds the cores on which background devices process records while the
+	// cluster runs on the same machine. See journal/one-machine.md.
+	backgroundCoreFraction = 0.75
 )
 
 // Options describes one worker of a run.
@@ -95,7 +99,8 @@ type worker struct {
 // Run executes the workload and writes the history to options.HistoryPath. It stops everything that
 // it started. A broken promise is no error here: the checker finds it in the history.
 func Run(ctx context.Context, options Options) (err error) {
-	w := &worker{Options: options, plan: plan.New(options.Workload), metrics: newMetrics(options.Workload.Duration.Duration), startedAt: time.Now()}
+	w := &worker{Options: options, plan: plan.New(options.Workload), startedAt: time.Now()}
+	w.metrics = newMetrics(w.plan)
 	if w.logFile, err = os.OpenFile(filepath.Join(w.Directory, "devices.log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600); err != nil {
 		return err
 	}
@@ -163,6 +168,10 @@ func (w *worker) runMeasuredPhase(ctx context.Context) error {
 		return err
 	}
 	w.shared.SetSharedCommitCount(0)
+	if w.cluster != nil {
+		previousCount := w.shared.SetSlotCount(int(math.Round(backgroundCoreFraction * float64(runtime.GOMAXPROCS(0)))))
+		defer w.shared.SetSlotCount(previousCount)
+	}
 	runtime.GC()
 	lastArrival, err := w.waitForAllWorkers(ctx)
 	if err != nil {
@@ -190,6 +199,9 @@ func (w *worker) runMeasuredPhase(ctx context.Context) error {
 		tasks.Go(func() { r.runScenario(ctx, start.Add(r.ReportAt), healed) })
 	}
 	tasks.Wait()
+	for _, r := range w.revocations {
+		r.setSiblingResources(ctx, r.SiblingCores, 0)
+	}
 	return ctx.Err()
 }
 

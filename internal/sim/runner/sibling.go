@@ -22,8 +22,13 @@ import (
 // restoredGroupStride makes a restored sibling commit in 2% of its groups after its backup.
 const restoredGroupStride = 50
 
-// idleNiceIncrement leaves an idle sibling 3% of a core that a refreshing one needs.
-const idleNiceIncrement = 15
+// These limits apply to a sibling outside its own revocation, when it only follows traffic.
+const (
+	// idleNiceIncrement leaves it 3% of a core that a refreshing one needs.
+	idleNiceIncrement = 15
+	// idleCoreCount saves waking further threads for each record. See journal/one-machine.md.
+	idleCoreCount = 1
+)
 
 // siblingDevice is a surviving device of a revoked user. Set-up runs it in the worker's process on
 // its SQLite store; afterwards it runs only in a process of its own.
@@ -185,14 +190,20 @@ func (r *revocation) startSibling(ctx context.Context, s *siblingDevice) error {
 	return err
 }
 
-// setSiblingNiceIncrement acts only on a worker that is reserved for siblings. Each stands for a device
-// with cores of its own, so other users' siblings should not slow its refresh.
-func (r *revocation) setSiblingNiceIncrement(increment int) {
+// setSiblingResources applies niceIncrement only with the privilege to undo it. Each sibling stands
+// for a device with cores of its own, so other users' siblings should not slow its refresh.
+func (r *revocation) setSiblingResources(ctx context.Context, coreCount, niceIncrement int) {
 	for _, s := range r.siblings {
-		if process := s.getLiveProcess(); process != nil && r.worker.Workers.SiblingCount > 0 && priority.CanRaisePriority() {
-			if err := process.SetNiceIncrement(increment); err != nil {
-				r.worker.logger.Warn("setting a sibling's priority failed", "device", s.index, "error", err)
-			}
+		process := s.getLiveProcess()
+		if process == nil {
+			continue
+		}
+		var err error
+		if priority.CanRaisePriority() {
+			err = process.SetNiceIncrement(niceIncrement)
+		}
+		if err = errors.Join(err, process.SetCoreCount(ctx, coreCount)); err != nil {
+			r.worker.logger.Warn("setting a sibling's cores and priority failed", "device", s.index, "error", err)
 		}
 	}
 }

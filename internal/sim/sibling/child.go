@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net/rpc"
 	"os"
+	"runtime"
 	"time"
 
 	"korvel.example/korvel/device"
@@ -159,6 +160,12 @@ func (s *Service) watchRevocation() {
 	} else if s.ctx.Err() == nil {
 		slog.Error("WatchRevocation failed", "user", s.config.User, "error", err)
 	}
+}
+
+// SetCoreCount sets GOMAXPROCS.
+func (s *Service) SetCoreCount(count int, _ *bool) error {
+	runtime.GOMAXPROCS(count)
+	return nil
 }
 
 // RevokeDevice reports the stolen device.

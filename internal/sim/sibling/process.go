@@ -125,6 +125,12 @@ func (p *Process) SyncState(ctx context.Context) (State, error) {
 	return callService[State](ctx, p, "SyncState", true)
 }
 
+// SetCoreCount replaces Config.CoreCount.
+func (p *Process) SetCoreCount(ctx context.Context, count int) error {
+	_, err := callService[bool](ctx, p, "SetCoreCount", count)
+	return err
+}
+
 // SetNiceIncrement is priority.SetNiceIncrement.
 func (p *Process) SetNiceIncrement(increment int) error {
 	return priority.SetNiceIncrement(p.command.Process.Pid, increment)
