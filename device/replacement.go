@@ -139,10 +139,10 @@ func (g *group) commitReplacements(ctx context.Context, replacements []replaceme
 		switch {
 		case err == nil || errors.Is(err, errNothingToReplace):
 			return nil
+		case ctx.Err() != nil || isTransient(err) || isAnyError(err, ErrNotMember, ErrOffline):
+			return err
 		case index >= 0:
 			replacements = slices.Delete(replacements, index, index+1)
-		case !isAnyError(err, ErrInvalidArgument, mls.ErrInvalidKeyPackage, mls.ErrDuplicateKey):
-			return err
 		case len(replacements) == 1:
 			g.device.config.Logger.Warn("leaf cannot be replaced", "group", g.id, "error", err)
 			return nil
