@@ -19,6 +19,8 @@ const (
 	// repairDelayPerMember spreads the requests for the lease, and so bounds their rate.
 	repairDelayPerMember  = time.Millisecond
 	minRepairPollInterval = 500 * time.Millisecond
+	// maxSiblingResyncDelay spreads the resyncs of one user's devices, so that usually one commits.
+	maxSiblingResyncDelay = 500 * time.Millisecond
 	// repairWaitTimeout is how long a call of the application waits for a repair before it resyncs.
 	repairWaitTimeout = 20 * time.Second
 	// replacementTimeout ends a replacement of leaves, which the next locked-out device then repeats.
@@ -31,7 +33,7 @@ func (t *transaction) applyMalformedCommit(record *korvelv1.Record, cause error)
 	switch {
 	case record.User == t.group.device.User() || t.coversOwnUpdate(record):
 		// Only siblings derive the keys of the user's leaf, so the other members may have accepted the commit.
-		t.dropState(statusLost, t.scaleByMembers(repairDelayPerMember))
+		t.dropState(statusLost, maxSiblingResyncDelay)
 	case isSecretDefect(cause):
 		t.dropState(statusLost, t.scaleByMembers(repairDelayPerMember))
 		t.lockoutEpoch = record.Epoch
