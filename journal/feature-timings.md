@@ -20,6 +20,11 @@ reads the status at once. A recovered device also downloaded each group's old jo
 three alternating runs with cluster and device on two cores, changed 3,000 groups from 7.1, 7.5 and 5.8 s to 5.6, 5.6 and
 6.0 s, and 150 groups from 438, 470 and 320 ms to 420, 348 and 245 ms.
 
+The first recovery of each benchmark still took 1.5 s longer than the later ones. We suspected a lease, but the delay appeared only after the
+`link` benchmark, which leaves three more devices to revoke. When several revocations are done together, the account keeps only the last in
+its pushes, so `WatchRevocation` waited 500 ms for each of the other three. It now reads a status at once when a later revocation is done. In three alternating
+runs with 150 groups, the first recovery went from 1,646, 1,679 and 1,697 ms to 226, 201 and 187 ms.
+
 ## Other sizes, and a link with latency
 
 On loopback, 20, 700 and 9,000 groups and 7 and 1,300 members showed no gap: the times grew about linearly. Loopback hid the real one.

@@ -74,6 +74,28 @@ device's backoff at 100 ms.
 A group accepts one commit for each turnaround of a device, so 20 a second need a turnaround well
 below 50 ms. No order helps beyond that.
 
+## Ordinary updates share commits
+
+In the peak run 2,464 Updates timed out. Its report does not name their groups, but added delay reproduces such a backlog. Only
+refreshes could use held proposals. Now the queue of losers collects them too, and one turn carries them all.
+
+`go test ./internal/e2e -run xxx -bench BusyGroup -benchtime 1x -round-trip 100ms` offers 400 updates at 20 a second to a group of 300.
+Three alternating runs on five shared cores:
+
+| Round trip | Version | Median, ms | Maximum, ms | Epochs |
+|---|---|---|---|---|
+| 100 ms | One commit each | 13,067, 12,805, 12,647 | 41,605, 40,587, 37,216 | 399-400 |
+| 100 ms | Shared commits | 636, 681, 638 | 1,651, 1,653, 2,333 | 122-132 |
+| 0 | One commit each | 15, 22, 11 | 118, 592, 158 | 399-400 |
+| 0 | Shared commits | 10, 21, 11 | 86, 985, 87 | 399 |
+
+The refreshes' schedule was not reused, because it blocks every other commit, and a steady stream of updates would have starved Adds and
+Removes. In the queue, a collection starts only when an update is next in order.
+
+An Update proposal blanks its path, so later commits are larger. A collection therefore needs more than 4 waiting updates plus one for
+every 64 members, and a group that keeps up sends no proposal. That threshold was reasoned, not tuned, and the growth of commits was
+not measured. Adds and Removes still take an epoch each.
+
 ## Other users' latency during a revocation
 
 The simulator reports an acknowledgement p99 of seconds during a revocation of 3,000 groups. The guess
