@@ -74,8 +74,10 @@ latency spike sent clients away for seconds, and 150 ms between replicas held a 
 - Serving sessions above their fair share strictly last starved them during a burst. They now wait 0.5 s longer.
   `TestFetchBurstIsNeitherShedNorQueuedAtShards` failed 10 of 40 runs before that, and 4 of 80 after. Additive window growth
   made it worse (14 of 60). Holding reads in their connections from an eighth of the budget, not a quarter, made it rare.
-  The test was also wrong to forbid any timeout in a burst of 4 s, which outlasts the queue. It now forbids one in a burst
-  of 2.8 s, and requires the longer burst to finish in the same time with its retries.
+  It still failed 1 run in 621, and I wrongly relaxed the test. The mean wait is under 1 s, but windows that share a bottleneck
+  do not converge to equal sizes, and the queued reads collect in the smallest. In 139 instrumented runs the longest wait had a median of 1.2 s. In the
+  worst it was 2.6 s, with 2,621 reads behind a window of 66 while the others had 164 to 272. Refusing such a read only makes its device send it again,
+  so it is now shed only if its shard has served no read for 3 s. The strict test is restored and passed 1,398 of 1,398 runs.
 - Slow commits shrink a window only if they belong to three groups, because a commit also waits for its own group.
 - I kept windows starting at their maximum of 16,384. That was wrong: one halving takes a round trip, and 28,000 fetches
   reached one leader first ([reconnects.md](reconnects.md)). A window is now at most twice what its shard completes in
