@@ -40,7 +40,7 @@ waits, and batches grew from 1,024 to 8,192 while the leader answered quickly. T
 In the peak run, the probe's acknowledgement p99 stayed at 6 to 26 s for the 20 s without a zone. A remaining node shed
 113,000 subscription requests and served 229,000 fetches with 4 to 6 of its 8 cores busy.
 
-**Roofline.** That node gains 11,000 sessions. By its profile they cost about 12 core-seconds: 1 for authentication, 6.5 for
+**Roofline.** That node gains 11,000 sessions. From its profile we estimate 12 core-seconds for them: 1 for authentication, 6.5 for
 1.65 million subscriptions and the heads of the shards with new leaders, and 4 for about 80,000 fetches. It also carries 1.5 times
 its traffic, which leaves 2 cores. So recovery needed 6 s, after 2.75 s for detection, and a machine that is a quarter slower has no spare core.
 

@@ -80,8 +80,8 @@ func (a *admission) newPermit(s *session, byteCount int) permit {
 	return permit{cost: int64(byteCount) + requestOverheadBytes, node: &a.node, session: &s.usage}
 }
 
-func (a *admission) newSubscriptionPermit(s *session, groupCount int) permit {
-	return permit{cost: int64(groupCount)*subscriptionBytes + requestOverheadBytes, node: &a.subscriptions, session: &s.subscriptionUsage}
+func (a *admission) newSubscriptionPermit(s *session, byteCount int) permit {
+	return permit{cost: int64(byteCount) + requestOverheadBytes, node: &a.subscriptions, session: &s.subscriptionUsage}
 }
 
 // countBytes returns the cost of all requests in flight.

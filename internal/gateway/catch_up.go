@@ -68,7 +68,7 @@ func (o *outbox) deferUpdate(update groupUpdate, s *session) {
 	ranges[s] = missed
 }
 
-// findFurthestBehind returns that one of the servable sessions that lack records, and their number.
+// findFurthestBehind counts the servable sessions that lack records, and returns the one with the lowest cursor.
 func (d *deferredGroup) findFurthestBehind(now time.Duration) (furthest *session, count int) {
 	for s, missed := range d.ranges {
 		if missed.after < missed.last && s.isServable(now) {

@@ -40,7 +40,8 @@ func (s *session) subscribe(r request) *korvelv1.Error {
 	if total := s.subscriptionCount.Load() + groupCount; total > maxSubscriptionsPerSession {
 		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the session would have %d subscriptions, the limit is %d", total, maxSubscriptionsPerSession)
 	}
-	call.permit = g.admission.newSubscriptionPermit(s, len(subscriptions))
+	// The capacity of subscriptions takes twice the size of the request, which may be padded.
+	call.permit = g.admission.newSubscriptionPermit(s, max(len(subscriptions)*subscriptionBytes, 2*len(r.body)))
 	if refusal := g.acquirePermit(call.permit, s.isRefreshing()); refusal != nil {
 		return refusal
 	}

@@ -36,8 +36,8 @@ const (
 type window struct {
 	latencyTarget    time.Duration
 	minSize, maxSize int
-	// waitsWhileServed counts queueTimeout from servedTime. Reads use it: a refused one returns at
-	// once, and their connections limit their number.
+	// waitsWhileServed counts queueTimeout from servedTime. Reads use it: a refused one is only sent
+	// again, and their connections limit their number.
 	waitsWhileServed bool
 	// usage includes the requests that wait.
 	usage usage
