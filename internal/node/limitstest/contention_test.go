@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -34,6 +35,24 @@ func TestReservationsOfGroup(t *testing.T) {
 		time.Sleep(time.Duration(reservedMs) * time.Millisecond)
 	}
 	requireValue(member.UpdateLeaf(l.ctx, l.group))
+}
+
+func TestUnusedRepairLeaseExpires(t *testing.T) {
+	const term = 3 * time.Second
+	t.Parallel()
+	l := startLimitTest(t)
+	member := l.OpenSession("member", requireValue(l.enrolUser("member").ExportSecrets()).DeviceKey)
+	join := requireValue(l.device.AddMembers(l.ctx, l.group, "member"))
+	requestLease := func(session *transport.Session) bool {
+		request := &korvelv1.Request{GroupId: l.group[:], Body: wrapBody(&korvelv1.LeaseRepairRequest{AfterSequence: join.Sequence}).Body}
+		return requireValue(session.Call(l.ctx, request)).GetRepairLease().GetGranted()
+	}
+	start := time.Now()
+	for requestLease(l.session) && !requestLease(member) {
+	}
+	if elapsed := time.Since(start); elapsed < term {
+		t.Errorf("the first holder lost the lease after %v, expected at least %v", elapsed, term)
+	}
 }
 
 func TestOpenJoinsOfKeyPackage(t *testing.T) {

@@ -116,8 +116,15 @@ func TestEnrolmentSize(t *testing.T) {
 	signIn := &korvelv1.SignIn{Salt: make([]byte, 16)}
 	nonce := korvelv1.ComputeSignInNonce(korvelv1.SignIn_ENROL, key[ed25519.SeedSize:], 0, signIn.Salt)
 	signIn.IdToken = requireValue(l.Cluster.SignIn("newcomer")(l.ctx, nonce))
-	_, err := l.OpenSession("newcomer", key).Call(l.ctx, wrapBody(&korvelv1.EnrolRequest{SignIn: signIn, Tree: make([]byte, 16<<10+1)}))
+	session := l.OpenSession("newcomer", key)
+	_, err := session.Call(l.ctx, wrapBody(&korvelv1.EnrolRequest{SignIn: signIn, Tree: make([]byte, 16<<10+1)}))
 	l.checkRefusal(err, korvelv1.Error_TOO_LARGE, "group_info and tree")
+	member := grouptest.NewAuthority().NewMember("newcomer")
+	member.Leaf.Credential = mls.NewBasicCredential(member.Leaf.SignatureKey.Public)
+	member.Leaf.Extensions = mls.Extensions{{Type: mls.ExtensionApplicationID, Data: make([]byte, 4<<10)}}
+	creation := member.BuildCreation(group.ID(l.group))
+	_, err = session.Call(l.ctx, wrapBody(&korvelv1.EnrolRequest{SignIn: signIn, GroupInfo: creation.GroupInfo, Tree: creation.Tree}))
+	l.checkRefusal(err, korvelv1.Error_TOO_LARGE, "inner leaf")
 }
 
 func TestCommitContents(t *testing.T) {

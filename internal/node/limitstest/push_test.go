@@ -1,0 +1,68 @@
+//go:build linux && !race
+
+package limitstest
+
+import (
+	"math"
+	"testing"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/transport"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+func buildSubscription(group device.GroupID, cursor uint64) *korvelv1.Request {
+	return wrapBody(&korvelv1.SubscribeRequest{Groups: []*korvelv1.GroupCursor{{GroupId: group[:], Sequence: cursor}}, MaxRecordBytes: math.MaxUint32})
+}
+
+// createBusyGroup returns a group whose messageCount messages of 50 KiB were pushed to subscriber and l.session.
+func (l *limitTest) createBusyGroup(subscriber *transport.Session, messageCount int) device.GroupID {
+	group := requireValue(l.device.CreateGroup(l.ctx))
+	requireValue(l.session.Call(l.ctx, buildSubscription(group, 1)))
+	requireValue(subscriber.Call(l.ctx, buildSubscription(group, 1)))
+	for range messageCount {
+		requireValue(l.device.Send(l.ctx, group, make([]byte, 50<<10)))
+	}
+	return group
+}
+
+// checkRecentPush checks whether a new subscriber at cursor is pushed records or only a notification.
+func (l *limitTest) checkRecentPush(group device.GroupID, cursor uint64, expectsRecords bool) {
+	l.Helper()
+	s := l.dialSessions(1)[0]
+	s.writeRepeated(buildSubscription(group, cursor), 1)
+	var updates []*korvelv1.GroupUpdate
+	for len(updates) == 0 {
+		updates = requireValue(s.readFrame()).GroupUpdates
+	}
+	if hasRecords := len(updates[0].Records) > 0; hasRecords != expectsRecords {
+		l.Errorf("the push after sequence %d has records: %t, expected %t", cursor, hasRecords, expectsRecords)
+	}
+}
+
+func TestRecentPushes(t *testing.T) {
+	l := startLimitTest(t)
+	subscriber := l.OpenSession(heavyUser, l.key)
+	oldest := l.createBusyGroup(subscriber, 20)
+	l.checkRecentPush(oldest, 19, true)
+	l.checkRecentPush(oldest, 10, false)
+	l.runConcurrently(400, func(int) error {
+		l.createBusyGroup(subscriber, 5)
+		return nil
+	})
+	l.checkRecentPush(oldest, 19, false)
+}
+
+func TestPaddedSubscriptions(t *testing.T) {
+	l := startLimitTest(t)
+	request := buildSubscription(l.group, 1)
+	request.GetSubscribe().ProtoReflect().SetUnknown(buildPadding(60 << 10))
+	sockets := l.dialSessions(8)
+	l.runConcurrently(len(sockets), func(index int) error {
+		for range 500 {
+			sockets[index].writeRepeated(request, 1)
+		}
+		return nil
+	})
+	requireValue(l.session.Call(l.ctx, buildSubscription(l.group, 1)))
+}
