@@ -87,6 +87,11 @@ latency spike sent clients away for seconds, and 150 ms between replicas held a 
 the final windows. Calls that exceeded 60 s were 0, 26,310 and 0. The host was slower in the second run (set-up 32 s
 against 13 s in the third), and the previous design lost 2,624 calls under such conditions.
 
+Send windows later got a minimum for each core ([reconnects.md](reconnects.md)). In five alternating runs of `overload.toml` at 177f717 on a busy host, the
+slowest revocation took 4.7, 4.6, 23.3, 1.6 and 6.2 s. Without that minimum and with the 3 s timeout of reads, it took 3.6, 2.3, 2.9, 38.8 and 1.4 s. The medians of
+messages a second were 1,908 and 1,335. No run had a violation. So those two changes may cost a revocation under overload about 2 s. Each build had one run that
+was several times slower, with failed calls; whether the host or the system caused those is not established.
+
 A base latency that rises suddenly is learnt at only 2 ms a second, because it looks like a queue.
 
 ## Slow readers

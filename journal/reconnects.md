@@ -89,6 +89,12 @@ p99 was 14 s. That run showed three more causes, which 0c8da02 addresses. Tests 
 - Deliveries took up to 3 s whenever the restarted node gained leaderships. No group was pushed until its head had been compared, and that node read each head from
   disk. The leader now pushes all events to a gateway that is resubscribing, and names the groups that changed before, which are compared first.
 
+The same schedule at 673a239 (one run, other machines) had no violation. The probe was normal 6.9 s after the partition instead of 17.9 s, which still misses the goal, and the
+workers' delivery p99 peaked at 8.7 s. The probe's delivery p99 after the restart was 0.66 s instead of 1.8 s. The report gave 19.8 s for the kill, and we suspected a regression.
+The probe was normal after 2.8 s as before; a large revocation 18 s later then raised its acknowledgement p99 to 0.35 s for two seconds, with one of the two nodes sending
+179-197 MB/s, and the report counts until the last such second. The workers' deliveries took 5.8 s to recover from the kill instead of 3.8 s; the cause is not established.
+In steady state the nodes used 1.93, 1.65 and 2.02 cores, against 2.24, 1.96 and 2.07.
+
 ## Returning to a recovered node
 
 Each client prefers one node, at random, and tries it every 15 to 120 s while it is elsewhere. That evens out the load with no state in the
