@@ -64,7 +64,9 @@ func (g *group) submitQueue() bool {
 		return false
 	}
 	level := priorityHandshakes
-	if slices.ContainsFunc(records, func(record *korvelv1.Record) bool { return record.Kind == korvelv1.Record_MESSAGE }) {
+	// Records that were not pushed may be messages, and are fetched only after the queue is applied.
+	isIncomplete := g.getView().head > records[len(records)-1].Sequence
+	if isIncomplete || slices.ContainsFunc(records, func(record *korvelv1.Record) bool { return record.Kind == korvelv1.Record_MESSAGE }) {
 		level = priorityMessages
 	}
 	if bit := uint32(1) << level; g.submittedLevels.Or(bit)&bit == 0 {

@@ -24,7 +24,7 @@ type priority int
 const (
 	// priorityNormal is for the application's calls. It shares the slots with the next two.
 	priorityNormal priority = iota
-	// priorityMessages is for pushed records that include a message, and priorityHandshakes for others.
+	// priorityMessages is for pushed records that include or may precede a message, and priorityHandshakes for others.
 	priorityMessages
 	priorityHandshakes
 	// priorityRefresh precedes all of the above.

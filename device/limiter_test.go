@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestLimiterOrdersQueuesWithoutStarvingAny(t *testing.T) {
@@ -58,4 +60,17 @@ func TestLowerSlotCountAppliesToQueuedJobs(t *testing.T) {
 		}
 		time.Sleep(2 * slotIdleTimeout)
 	})
+}
+
+func TestCommitBeforeMissingRecordsHasThePriorityOfMessages(t *testing.T) {
+	for head, expected := range map[uint64]priority{1: priorityHandshakes, 2: priorityMessages} {
+		limiter := newCPULimiter(0)
+		g := &group{device: &Device{config: Config{Shared: &Shared{limiter: limiter}}}}
+		g.device.connection.Store(&connection{ctx: t.Context()})
+		g.view.status = statusActive
+		g.enqueue(head, []*korvelv1.Record{{Sequence: 1, Kind: korvelv1.Record_COMMIT}}, maxPushedRecords)
+		if !g.submitQueue() || len(limiter.jobs[expected]) != 1 {
+			t.Errorf("with head %d, no job was queued at priority %d", head, expected)
+		}
+	}
 }
