@@ -39,7 +39,9 @@ three alternating runs on 8 shared cores:
 | `MaxLoadedGroups` | Peak RSS, of which 44 MB is the simulator's executable | Report to done |
 |---|---|---|
 | 4,096 | 203, 210, 197 MB | 1.28, 1.38, 1.61 s |
-| 512, the default | 131, 133, 132 MB | 1.12, 1.31, 1.70 s |
+| 512 | 131, 133, 132 MB | 1.12, 1.31, 1.70 s |
+
+The default became 256 once busy groups were protected from eviction ([one-machine.md](one-machine.md)).
 
 ## Write delay
 

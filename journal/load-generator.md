@@ -66,6 +66,8 @@ Two changes were tried on 6 overloaded cores and dropped. One slot a core instea
 20,700 a second (one run each). Jobs of at most 4 records with a yield every 200 µs cut the acknowledgement p50 from 92 and
 270 ms to 30 and 43 ms, but raised the p99 from 9 and 12 s to 23 and 29 s, and lowered throughput by 11 and 18%.
 
+[one-machine.md](one-machine.md) has the later profile and the changes that ended the failures.
+
 ## What verification got wrong
 On separate machines, 12 of 43 revoked users had siblings with different state digests, while every group was verified.
 Background devices were still resyncing while the siblings recorded their states one after the other. Everybody now catches
