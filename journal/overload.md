@@ -90,7 +90,17 @@ against 13 s in the third), and the previous design lost 2,624 calls under such 
 Send windows later got a minimum for each core ([reconnects.md](reconnects.md)). In five alternating runs of `overload.toml` at 177f717 on a busy host, the
 slowest revocation took 4.7, 4.6, 23.3, 1.6 and 6.2 s. Without that minimum and with the 3 s timeout of reads, it took 3.6, 2.3, 2.9, 38.8 and 1.4 s. The medians of
 messages a second were 1,908 and 1,335. No run had a violation. So those two changes may cost a revocation under overload about 2 s. Each build had one run that
-was several times slower, with failed calls; whether the host or the system caused those is not established.
+was several times slower, with failed calls.
+
+To separate a regression from the host, the current build and d69aec8, which precedes all the failover changes, then ran at the same time on different cores, one run each:
+
+| Condition | Slowest revocation: current, d69aec8 | Failed calls |
+|---|---|---|
+| A busy loop leaves the three nodes 42% of their core | 4.5, 3.6 s | 27,140; 44,774 |
+| All nodes are stopped for 1.8 s seven times, while other work triples the set-up time | 10.2, 9.9 s | 47,317; 65,000 |
+
+An earlier pair with those stops was ended before either build had written its measurements. The builds degrade alike. In the run of 23.3 s the simulator, on other cores, also started
+operations up to 4 s late, so we infer a stall of the host. Neither outlier was reproduced.
 
 A base latency that rises suddenly is learnt at only 2 ms a second, because it looks like a queue.
 
