@@ -49,6 +49,16 @@ jumps came after the last report, because sign-in needs a correct clock.
 The last run had 13 workers, 5 of them for siblings, and its load generator was not saturated. Part of its gain
 is therefore the simulator's.
 
+On one machine of 32 cores we alternated fdcedf5 with the baseline, whose first run did not finish in 540 s on a contended host (seeds 7301 to 7303).
+`one-machine.md` continues from there.
+
+| | fdcedf5 | baseline |
+|---|---|---|
+| 3,000 groups, maximum | 3.04; 2.93; 2.33 s | 10.2; 7.89 s |
+| 150 groups, maximum | 0.71; 0.57; 0.41 s | 0.71; 1.20 s |
+| Lockout, maximum | 272; 340; 196 ms | 6,773; 5,273 ms |
+| Failed calls | 2,727; 536; 0 | 8,193; 10,153 |
+
 ## The tail at peak traffic
 
 In the first run of `peak-traffic.toml`, the acknowledgement p99 was about 200 ms until the first
@@ -69,10 +79,15 @@ We then added a latency probe on its own machine, and rehearsed fractions of `pe
 | 47392c8, 48,000 online devices, a kill and a partition | Latency of 10-60 s from 9 s after the kill until the end. 1.4 million failed authentications. 12 P4 digest mismatches | We first blamed the thief's malformed commits, which had not begun. Inferred: 28,000 goroutines of fetches stalled a node in garbage collection, and gateways took that for a partition and sent all clients away (`group-state.md`, `reconnects.md`). The restarted node also needed snapshots (`large-state.md`) |
 | 7547201, the same test | Traffic kept up, with no authentication loop and no snapshot. A subscription backlog followed the partition | Verification timed out in resyncs and the machines were released, so this history was never checked. By reading, a resync slept through its reserved turn (fdcedf5) |
 
-We attribute the 12 mismatches to a race in verification: siblings recorded their digests one after another while other
-workers' devices were still resyncing. Every per-group check of those users passed. The histories were not kept, so that is not
-proved, and the rerun was not checked. Verification now has a barrier and compares siblings group by group (954b9f6); the peak run
-passed it for 331 users.
+The 12 mismatches were a race in verification, which we reproduced (`sibling-digests.md`). Verification has a barrier since 954b9f6.
+
+After the peak run we repeated that test, now `failover.toml`, with automatic repairs (`group-repair.md`), shared Updates (`reservations.md`) and
+the changes in `reconnects.md`. Neither run had a failed call.
+
+| Commit | Result |
+|---|---|
+| e91aa13 | The checker, which had just begun to demand a cause for each gap, reported one P7 violation. The gap was on the stolen device itself, after its copy had raced it in the inner group; both siblings read the message. We added that cause, first for any gap of a stolen device and then, after review, only with evidence in the history. Latency was normal 17.9 s after the partition |
+| 673a239 | No violation. Latency was normal 6.9 s after the partition |
 
 ## The peak run
 
@@ -116,3 +131,20 @@ and it could not start (`old-disks.md`). With 89a5eec the same workload, seed an
 The checker accepts any gap, so we counted them in that history. Devices of users who were not revoked reported 9,913, and we suspected lost
 messages. Each was a message logged after the reader's join but encrypted 1 to 3 epochs earlier, for which the reader never had a key.
 The other 129 were on revoked users' devices, in groups where the stolen device had tried to commit; we did not trace them one by one.
+
+## The final fault test
+
+The checker now demands a cause for each message in a gap. `audit.toml` gained malformed commits, offline and crashing siblings and a
+group with 40 Updates a second, and has the seed 105175. The schedule above gained these faults:
+
+| Seconds | Fault |
+|---|---|
+| 54-59 | 1 and 4, one zone, lose power |
+| 79-86 | 5 is killed; 6 is killed at 81 and restarts at 82 |
+| 113-119 | 2 is paused |
+
+At 00e9652 it had no violation or failed call. The messages in gaps were 12,113 encrypted before a join, 863 after a malformed commit,
+36 after a hijacked leaf and 8 on a copied store.
+
+After the last fixes we repeated it unchanged at cca4563, again with no violation or failed call. A second program found all 610,771 acknowledged
+sends and 84,868 commits in the final logs, and none of the 35,817 requests of stolen devices after an acknowledgement served.
