@@ -49,15 +49,7 @@ jumps came after the last report, because sign-in needs a correct clock.
 The last run had 13 workers, 5 of them for siblings, and its load generator was not saturated. Part of its gain
 is therefore the simulator's.
 
-On one machine of 32 cores we alternated fdcedf5 with the baseline, whose first run did not finish in 540 s on a contended host (seeds 7301 to 7303).
-`one-machine.md` continues from there.
-
-| | fdcedf5 | baseline |
-|---|---|---|
-| 3,000 groups, maximum | 3.04; 2.93; 2.33 s | 10.2; 7.89 s |
-| 150 groups, maximum | 0.71; 0.57; 0.41 s | 0.71; 1.20 s |
-| Lockout, maximum | 272; 340; 196 ms | 6,773; 5,273 ms |
-| Failed calls | 2,727; 536; 0 | 8,193; 10,153 |
+`baseline.md` has the alternating comparison on one machine, and `one-machine.md` continues from it.
 
 ## The tail at peak traffic
 
