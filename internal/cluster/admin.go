@@ -10,10 +10,11 @@ import (
 
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 // clientNodeID identifies an operator's connection, which is not a member.
-const clientNodeID = shard.MaxNodeID + 1
+const clientNodeID = rafthost.MaxNodeID + 1
 
 // Connect returns a Node that only administers the cluster of seeds. It
 // neither listens nor appears in the topology.
@@ -80,7 +81,7 @@ func (l *placementLeader) editNode(edit nodeEdit) (any, error) {
 func countDependentShards(topology *Topology, observed observations, node shard.NodeID) (count int) {
 	for id, targets := range topology.Targets {
 		membership, isKnown := observed.memberships[id]
-		if !isKnown || slices.Contains(targets, node) || slices.Contains(shard.ListNodes(membership.Voters), node) {
+		if !isKnown || slices.Contains(targets, node) || slices.Contains(rafthost.ListNodes(membership.Voters), node) {
 			count++
 		}
 	}
@@ -133,20 +134,20 @@ const recoveryInspectionTimeout = 10 * time.Second
 // SelectRecoverySource returns the reachable replica with the most current log,
 // from which RecoverShardUnsafely would continue. It fails if the shard has a
 // leader or can elect one.
-func (n *Node) SelectRecoverySource(ctx context.Context, id shard.ID) (shard.ReplicaStatus, error) {
+func (n *Node) SelectRecoverySource(ctx context.Context, id shard.ID) (rafthost.ReplicaStatus, error) {
 	topology := n.topology.Load()
 	if topology == nil {
-		return shard.ReplicaStatus{}, errors.New("this node has not joined a cluster")
+		return rafthost.ReplicaStatus{}, errors.New("this node has not joined a cluster")
 	}
-	replicas := shard.InspectReplicas(ctx, n.transport, id, topology.listNodeIDs(), recoveryInspectionTimeout)
-	replicas = slices.DeleteFunc(replicas, func(replica shard.ReplicaStatus) bool { return replica.Membership.Version == 0 })
+	replicas := rafthost.InspectReplicas(ctx, n.transport, id, topology.listNodeIDs(), recoveryInspectionTimeout)
+	replicas = slices.DeleteFunc(replicas, func(replica rafthost.ReplicaStatus) bool { return replica.Membership.Version == 0 })
 	if len(replicas) == 0 {
-		return shard.ReplicaStatus{}, fmt.Errorf("no reachable node has a replica of shard %s", id)
+		return rafthost.ReplicaStatus{}, fmt.Errorf("no reachable node has a replica of shard %s", id)
 	}
-	best := slices.MaxFunc(replicas, func(a, b shard.ReplicaStatus) int { return a.Tail.Compare(b.Tail) })
-	voters, electorCount := shard.FindNewestMembership(replicas).Voters, 0
+	best := slices.MaxFunc(replicas, func(a, b rafthost.ReplicaStatus) int { return a.Tail.Compare(b.Tail) })
+	voters, electorCount := rafthost.FindNewestMembership(replicas).Voters, 0
 	for _, replica := range replicas {
-		if slices.Contains(voters, replica.ID) && replica.Trust == shard.TrustVerified && best.Tail.Compare(replica.VoteFloor) >= 0 {
+		if slices.Contains(voters, replica.ID) && replica.Trust == rafthost.TrustVerified && best.Tail.Compare(replica.VoteFloor) >= 0 {
 			electorCount++
 		}
 	}
@@ -165,7 +166,7 @@ var ErrHasQuorum = errors.New("the shard has a quorum and needs no recovery")
 func (n *Node) RecoverShardUnsafely(ctx context.Context, id shard.ID) error {
 	source, err := n.SelectRecoverySource(ctx, id)
 	if err == nil {
-		_, err = shard.CallPeer(ctx, n.transport, source.ID.NodeID(), peer.LaneControl, peer.Message{Method: methodRecoverUnsafely, Tag: uint64(id)})
+		_, err = rafthost.CallPeer(ctx, n.transport, source.ID.NodeID(), peer.LaneControl, peer.Message{Method: methodRecoverUnsafely, Tag: uint64(id)})
 	}
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 // Member names a node and its peer address.
@@ -25,7 +26,7 @@ type Member struct {
 
 // Config configures a Node.
 type Config struct {
-	// NodeID is unique in the cluster, from 1 to shard.MaxNodeID.
+	// NodeID is unique in the cluster, from 1 to rafthost.MaxNodeID.
 	NodeID shard.NodeID
 	// Zone is the failure domain. The replicas of a shard spread over zones.
 	Zone string
@@ -62,7 +63,7 @@ type Config struct {
 	// DeadNodeTimeout (1 minute) is how long a node may be silent before its
 	// replicas are rebuilt on other nodes.
 	DeadNodeTimeout time.Duration
-	Tuning          shard.Tuning
+	Tuning          rafthost.Tuning
 
 	Services map[shard.Kind]shard.ServiceFactory
 	Logger   *slog.Logger
@@ -111,8 +112,8 @@ func (c *Config) validate() error {
 }
 
 func validateNodeID(id shard.NodeID) error {
-	if id == 0 || id > shard.MaxNodeID {
-		return fmt.Errorf("node ID is %d, expected 1 to %d", id, shard.MaxNodeID)
+	if id == 0 || id > rafthost.MaxNodeID {
+		return fmt.Errorf("node ID is %d, expected 1 to %d", id, rafthost.MaxNodeID)
 	}
 	return nil
 }

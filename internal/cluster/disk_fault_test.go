@@ -14,10 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
-func (c *testCluster) listVoters(id shard.ID) []shard.ReplicaID {
-	return shard.FindNewestMembership(shard.InspectReplicas(c.t.Context(), c.gateway.transport, id, firstNodes, conditionTimeout)).Voters
+func (c *testCluster) listVoters(id shard.ID) []rafthost.ReplicaID {
+	return rafthost.FindNewestMembership(rafthost.InspectReplicas(c.t.Context(), c.gateway.transport, id, firstNodes, conditionTimeout)).Voters
 }
 
 // requireUnavailable waits until the account shard gives reason for having no

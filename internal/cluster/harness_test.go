@@ -17,6 +17,7 @@ import (
 
 	"korvel.example/korvel/internal/peer/peertest"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 var logLevel = flag.Int("log-level", int(slog.LevelWarn), "slog level of the nodes under test")
@@ -59,7 +60,7 @@ func startTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(1, 1)), machines: map[shard.NodeID]*machine{}, proxies: map[[2]shard.NodeID]*peertest.Proxy{}}
 	c.template = Config{
 		TLS: peertest.NewTLSConfig(t.Name()), DataDirectory: "/data", Layout: shard.Layout{AccountShardCount: 1, GroupShardCount: 3},
-		Tuning: shard.Tuning{TickInterval: 40 * time.Millisecond, LogRetentionBytes: 256 << 10, MemTableBytes: 1 << 20, BlockCacheBytes: 8 << 20},
+		Tuning: rafthost.Tuning{TickInterval: 40 * time.Millisecond, LogRetentionBytes: 256 << 10, MemTableBytes: 1 << 20, BlockCacheBytes: 8 << 20},
 	}
 	c.machines[gatewayID] = &machine{}
 	for id := shard.NodeID(1); int(id) <= nodeCount+2; id++ {

@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/durable"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 const (
@@ -25,7 +26,7 @@ type discovery struct {
 	// Topology is set if it is newer than the caller's.
 	Topology *Topology `json:"topology,omitempty"`
 	// InitialReplicaID is set by a node that belongs to no cluster.
-	InitialReplicaID shard.ReplicaID `json:"initial_replica_id,omitempty"`
+	InitialReplicaID rafthost.ReplicaID `json:"initial_replica_id,omitempty"`
 }
 
 func (n *Node) handleDiscover(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
@@ -41,14 +42,14 @@ func (n *Node) handleDiscover(_ shard.NodeID, message peer.Message, reply peer.R
 
 // discoverNodes returns the newest topology beyond version that one of nodes
 // has, and the replica IDs offered by those that belong to no cluster.
-func (n *Node) discoverNodes(ctx context.Context, nodes []shard.NodeID, version uint64) (*Topology, map[shard.NodeID]shard.ReplicaID) {
+func (n *Node) discoverNodes(ctx context.Context, nodes []shard.NodeID, version uint64) (*Topology, map[shard.NodeID]rafthost.ReplicaID) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	results := make([]discovery, len(nodes))
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
-			reply, err := shard.CallPeer(ctx, n.transport, node, peer.LaneRequest, peer.Message{Method: methodDiscover, Tag: version})
+			reply, err := rafthost.CallPeer(ctx, n.transport, node, peer.LaneRequest, peer.Message{Method: methodDiscover, Tag: version})
 			if err != nil || json.Unmarshal(reply, &results[index]) != nil {
 				results[index] = discovery{}
 			} else if results[index].Topology != nil {
@@ -58,7 +59,7 @@ func (n *Node) discoverNodes(ctx context.Context, nodes []shard.NodeID, version 
 	}
 	calls.Wait()
 	var newest *Topology
-	offers := map[shard.NodeID]shard.ReplicaID{}
+	offers := map[shard.NodeID]rafthost.ReplicaID{}
 	for index, result := range results {
 		if offers[nodes[index]] = result.InitialReplicaID; result.Topology != nil && result.Topology.Version > version {
 			newest, version = result.Topology, result.Topology.Version
@@ -158,7 +159,7 @@ func (n *Node) runMembership() {
 }
 
 func (n *Node) joinCluster() error {
-	var initialVoters map[shard.ID][]shard.ReplicaID
+	var initialVoters map[shard.ID][]rafthost.ReplicaID
 	if n.topology.Load() == nil {
 		topology, err := n.discoverTopology(n.ctx)
 		if err != nil {

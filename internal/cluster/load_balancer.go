@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 const (
@@ -86,7 +87,7 @@ func balanceLoad(topology *Topology, observed observations, load measuredLoad) {
 		b.loadedNodes[id] = &loadedNode{plannedNode: node, utilization: load.utilizations[id], isSettled: node.isEligible() && load.utilizations[id] > 0}
 	}
 	for _, id := range topology.Layout.ListShards(shard.KindGroup) {
-		b.addShard(id, shard.ListNodes(observed.memberships[id].Voters))
+		b.addShard(id, rafthost.ListNodes(observed.memberships[id].Voters))
 	}
 	for _, node := range b.eligible {
 		if loaded := b.loadedNodes[node.ID]; loaded.isSettled {
@@ -104,7 +105,7 @@ func balanceLoad(topology *Topology, observed observations, load measuredLoad) {
 // addShard excludes the nodes of a moving shard, whose utilization is about to change.
 func (b *loadBalancer) addShard(id shard.ID, voters []shard.NodeID) {
 	targets := b.topology.Targets[id]
-	isSettled := len(voters) == len(targets) && len(shard.SubtractNodes(targets, voters)) == 0
+	isSettled := len(voters) == len(targets) && len(rafthost.SubtractNodes(targets, voters)) == 0
 	b.loadedNodes[targets[0]].work += b.commandRates[id]
 	for _, target := range targets {
 		node := b.loadedNodes[target]

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 // simulateLoad models a closed loop that raises the traffic until the busiest node reaches
@@ -49,7 +50,7 @@ func TestLoadBalancerConvergesWithoutFlapping(t *testing.T) {
 		}
 		for id, targets := range moved {
 			zones := newPlanner(next, observations{}.getLiveness).listZones(targets)
-			if id.Kind() != shard.KindGroup || len(shard.SubtractNodes(targets, topology.Targets[id])) > 1 || len(slices.Compact(slices.Sorted(slices.Values(zones)))) != 3 {
+			if id.Kind() != shard.KindGroup || len(rafthost.SubtractNodes(targets, topology.Targets[id])) > 1 || len(slices.Compact(slices.Sorted(slices.Values(zones)))) != 3 {
 				t.Fatalf("shard %s moved from %v to %v in zones %v", id, topology.Targets[id], targets, zones)
 			}
 		}

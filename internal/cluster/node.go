@@ -21,11 +21,12 @@ import (
 	"korvel.example/korvel/internal/pacing"
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 // The peer methods of this package.
 const (
-	methodShardRequest = shard.FirstClusterMethod + iota
+	methodShardRequest = rafthost.FirstClusterMethod + iota
 	methodFindLeader
 	methodDiscover
 	methodRecoverUnsafely
@@ -44,13 +45,13 @@ type Node struct {
 	goroutines sync.WaitGroup
 	transport  *peer.Transport
 	router     *router
-	host       *shard.Host // nil on a gateway-only node
+	host       *rafthost.Host // nil on a gateway-only node
 	failure    chan error
 	closeOnce  func() error
 	meter      utilizationMeter // belongs to runMembership
 	// initialReplicaID is this node's Raft ID if the cluster is created now. It
 	// is never stored beforehand, so no restored disk can claim it again (I8).
-	initialReplicaID shard.ReplicaID
+	initialReplicaID rafthost.ReplicaID
 
 	topologyMutex sync.Mutex               // serializes updates
 	topology      atomic.Pointer[Topology] // nil until the node has joined
@@ -81,7 +82,7 @@ func Start(config Config) (*Node, error) {
 }
 
 func newNode(config Config) *Node {
-	n := &Node{config: config, failure: make(chan error, 1), initialReplicaID: shard.NewReplicaID(config.NodeID)}
+	n := &Node{config: config, failure: make(chan error, 1), initialReplicaID: rafthost.NewReplicaID(config.NodeID)}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.closeOnce = sync.OnceValue(n.shutDown)
 	n.transport = peer.NewTransport(peer.Config{NodeID: config.NodeID, AdvertiseAddress: config.AdvertiseAddress, TLS: config.TLS, ResolveAddress: n.resolveAddress, Logger: config.Logger})
@@ -96,7 +97,7 @@ func (n *Node) openStorage() (err error) {
 	}
 	services := map[shard.Kind]shard.ServiceFactory{shard.KindPlacement: n.newPlacementService}
 	maps.Copy(services, n.config.Services)
-	n.host, err = shard.OpenHost(shard.HostConfig{
+	n.host, err = rafthost.OpenHost(rafthost.HostConfig{
 		Tuning: n.config.Tuning, Transport: n.transport, Router: n.router, Services: services, Logger: n.config.Logger,
 		DataFS: n.config.DataFS, DataDirectory: n.config.DataDirectory, RuntimeDirectory: n.config.RuntimeDirectory,
 	})

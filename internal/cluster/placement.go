@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 // The methods of the placement shard. Requests and replies are JSON.
@@ -28,12 +29,12 @@ var topologyKey = []byte("topology/v1")
 // nodeReport is a node's periodic heartbeat, which also registers it.
 type nodeReport struct {
 	Member
-	GatewayOnly      bool                        `json:"gateway_only,omitempty"`
-	IsDiskFull       bool                        `json:"is_disk_full,omitempty"`
-	TopologyVersion  uint64                      `json:"topology_version"`
-	TopologyRevision uint64                      `json:"topology_revision"`
-	Utilization      float64                     `json:"utilization,omitempty"`
-	LedShards        map[shard.ID]shard.LedShard `json:"led_shards,omitempty"`
+	GatewayOnly      bool                           `json:"gateway_only,omitempty"`
+	IsDiskFull       bool                           `json:"is_disk_full,omitempty"`
+	TopologyVersion  uint64                         `json:"topology_version"`
+	TopologyRevision uint64                         `json:"topology_revision"`
+	Utilization      float64                        `json:"utilization,omitempty"`
+	LedShards        map[shard.ID]rafthost.LedShard `json:"led_shards,omitempty"`
 	receiveTime      time.Time
 }
 
@@ -214,7 +215,7 @@ func (l *placementLeader) updateTopology(edit func(next *Topology, observed obse
 }
 
 func (l *placementLeader) summarizeReports(topology *Topology, reports map[shard.NodeID]nodeReport) observations {
-	observed := observations{map[shard.NodeID]Liveness{}, map[shard.ID]shard.Membership{}, map[shard.ID]shard.NodeID{}}
+	observed := observations{map[shard.NodeID]Liveness{}, map[shard.ID]rafthost.Membership{}, map[shard.ID]shard.NodeID{}}
 	for id := range topology.Nodes {
 		report, hasReported := reports[id]
 		silence := min(time.Since(report.receiveTime), time.Since(l.startTime))

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 // maxMovesPerNode limits the replicas that one node receives at a time.
@@ -33,7 +34,7 @@ const (
 type observations struct {
 	liveness map[shard.NodeID]Liveness
 	// memberships and leaders have an entry for each shard with a leader.
-	memberships map[shard.ID]shard.Membership
+	memberships map[shard.ID]rafthost.Membership
 	leaders     map[shard.ID]shard.NodeID
 }
 
@@ -125,7 +126,7 @@ func planMoves(topology *Topology, observed observations) {
 	p := newPlanner(topology, observed.getLiveness)
 	incoming := map[shard.ID][]shard.NodeID{}
 	for id, membership := range observed.memberships {
-		incoming[id] = shard.SubtractNodes(topology.Targets[id], shard.ListNodes(membership.Voters))
+		incoming[id] = rafthost.SubtractNodes(topology.Targets[id], rafthost.ListNodes(membership.Voters))
 		for _, node := range incoming[id] {
 			p.nodes[node].incomingCount++
 		}
@@ -205,7 +206,7 @@ func computeGain(id shard.ID, source, destination nodeLoad) int {
 
 func (p *planner) moveReplica(id shard.ID, source shard.NodeID, destination *plannedNode) {
 	destination.incomingCount++
-	p.setTargets(id, append(shard.SubtractNodes(p.topology.Targets[id], []shard.NodeID{source}), destination.ID))
+	p.setTargets(id, append(rafthost.SubtractNodes(p.topology.Targets[id], []shard.NodeID{source}), destination.ID))
 }
 
 // selectDestination returns the node, or nil, whose zone occurs least in zones
@@ -240,7 +241,7 @@ func (p *planner) listZones(nodes []shard.NodeID) []string {
 }
 
 func (p *planner) listOtherZones(id shard.ID, excluded shard.NodeID) []string {
-	return p.listZones(shard.SubtractNodes(p.topology.Targets[id], []shard.NodeID{excluded}))
+	return p.listZones(rafthost.SubtractNodes(p.topology.Targets[id], []shard.NodeID{excluded}))
 }
 
 func countZone(zones []string, zone string) (count int) {

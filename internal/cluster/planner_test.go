@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 func buildMember(id int) Member { return Member{ID: shard.NodeID(id), Zone: fmt.Sprint(id % 3)} }
@@ -21,17 +22,17 @@ func buildTestTopology(nodeCount int, layout shard.Layout) *Topology {
 
 // observeSettled returns the observations of a cluster that has reached its targets.
 func observeSettled(topology *Topology, liveness map[shard.NodeID]Liveness) observations {
-	observed := observations{liveness: map[shard.NodeID]Liveness{}, memberships: map[shard.ID]shard.Membership{}}
+	observed := observations{liveness: map[shard.NodeID]Liveness{}, memberships: map[shard.ID]rafthost.Membership{}}
 	for id := range topology.Nodes {
 		observed.liveness[id] = LivenessLive
 	}
 	maps.Copy(observed.liveness, liveness)
 	for id, targets := range topology.Targets {
-		var voters []shard.ReplicaID
+		var voters []rafthost.ReplicaID
 		for _, node := range targets {
-			voters = append(voters, shard.ReplicaID(node))
+			voters = append(voters, rafthost.ReplicaID(node))
 		}
-		observed.memberships[id] = shard.Membership{Voters: voters}
+		observed.memberships[id] = rafthost.Membership{Voters: voters}
 	}
 	return observed
 }
@@ -43,7 +44,7 @@ func planUntilStable(t *testing.T, topology *Topology, liveness map[shard.NodeID
 			return next
 		}
 		for id, targets := range next.Targets {
-			if len(targets) != 3 || len(shard.SubtractNodes(targets, topology.Targets[id])) > 1 {
+			if len(targets) != 3 || len(rafthost.SubtractNodes(targets, topology.Targets[id])) > 1 {
 				t.Fatalf("shard %s moved from %v to %v in one step", id, topology.Targets[id], targets)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 const (
@@ -183,7 +184,7 @@ func (r *route) probeNode(node shard.NodeID, followHint bool) {
 	// The probe shares the lane of the calls, so it also tests their path.
 	r.node.transport.Call(node, peer.LaneRequest, peer.Message{Method: methodFindLeader, Tag: uint64(r.id)}, func(payload []byte, _ error) {
 		r.mutex.Lock()
-		r.probing = shard.SubtractNodes(r.probing, []shard.NodeID{node})
+		r.probing = rafthost.SubtractNodes(r.probing, []shard.NodeID{node})
 		r.mutex.Unlock()
 		var reply leaderReply
 		switch _, err := binary.Decode(payload, binary.LittleEndian, &reply); {

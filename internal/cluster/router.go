@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 const (
@@ -96,7 +97,7 @@ func (r *router) RegisterNodeHandler(method shard.Method, handler func(shard.Req
 }
 
 func (r *router) CallNode(ctx context.Context, node shard.NodeID, method shard.Method, payload []byte) ([]byte, error) {
-	reply, err := shard.CallPeer(ctx, r.node.transport, node, peer.LaneRequest, peer.Message{Method: peer.Method(method), Payload: payload})
+	reply, err := rafthost.CallPeer(ctx, r.node.transport, node, peer.LaneRequest, peer.Message{Method: peer.Method(method), Payload: payload})
 	return reply, decodeError(err)
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 const (
@@ -72,7 +73,7 @@ func (n *Node) GetStatus(ctx context.Context) Status {
 	inspections.SetLimit(maxConcurrentShards)
 	for index, id := range ids {
 		inspections.Go(func() error {
-			status.Shards[index] = describeShard(id, topology.Targets[id], shard.InspectReplicas(ctx, n.transport, id, topology.Targets[id], statusInspectionTimeout))
+			status.Shards[index] = describeShard(id, topology.Targets[id], rafthost.InspectReplicas(ctx, n.transport, id, topology.Targets[id], statusInspectionTimeout))
 			return nil
 		})
 	}
@@ -99,7 +100,7 @@ func describeNodes(placement placementStatus, shards []ShardStatus) []NodeStatus
 	replicaCounts, leaderCounts := map[shard.NodeID]int{}, map[shard.NodeID]int{}
 	for _, s := range shards {
 		leaderCounts[s.Leader]++
-		for _, node := range append(shard.SubtractNodes(s.Replicas, s.Targets), s.Targets...) {
+		for _, node := range append(rafthost.SubtractNodes(s.Replicas, s.Targets), s.Targets...) {
 			replicaCounts[node]++
 		}
 	}
@@ -110,12 +111,12 @@ func describeNodes(placement placementStatus, shards []ShardStatus) []NodeStatus
 	return nodes
 }
 
-func describeShard(id shard.ID, targets []shard.NodeID, replicas []shard.ReplicaStatus) ShardStatus {
+func describeShard(id shard.ID, targets []shard.NodeID, replicas []rafthost.ReplicaStatus) ShardStatus {
 	status := ShardStatus{ID: id, Name: id.String(), Targets: targets}
 	var reasons []string
 	var responders []shard.NodeID
 	var leaderTerm uint64
-	membership := shard.FindNewestMembership(replicas)
+	membership := rafthost.FindNewestMembership(replicas)
 	for _, replica := range replicas {
 		if membership.HasMember(replica.ID) {
 			responders = append(responders, replica.ID.NodeID())
@@ -127,15 +128,15 @@ func describeShard(id shard.ID, targets []shard.NodeID, replicas []shard.Replica
 			reasons = append(reasons, fmt.Sprintf("node %d: %s", replica.ID.NodeID(), replica.WaitReason))
 		}
 	}
-	status.Replicas = shard.ListNodes(membership.Voters)
-	if absent := shard.SubtractNodes(targets, responders); len(absent) > 0 {
+	status.Replicas = rafthost.ListNodes(membership.Voters)
+	if absent := rafthost.SubtractNodes(targets, responders); len(absent) > 0 {
 		reasons = append(reasons, fmt.Sprintf("nodes %v: unreachable or without a replica", absent))
 	} else if len(status.Replicas) != len(targets) || len(membership.Learners) > 0 {
 		reasons = append(reasons, fmt.Sprintf("moving replicas to nodes %v", targets))
 	}
 	// Until every voter has applied a change, the loss of the leader can leave a
 	// shard waiting for a quorum of its previous voters.
-	if len(reasons) == 0 && slices.ContainsFunc(replicas, func(replica shard.ReplicaStatus) bool { return replica.Membership.Version < membership.Version }) {
+	if len(reasons) == 0 && slices.ContainsFunc(replicas, func(replica rafthost.ReplicaStatus) bool { return replica.Membership.Version < membership.Version }) {
 		reasons = append(reasons, "a replica has not yet applied the latest membership change")
 	}
 	if status.Leader == 0 && len(reasons) == 0 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 var placementShard = shard.NewID(shard.KindPlacement, 0)
@@ -36,10 +37,10 @@ type Topology struct {
 
 type founder struct {
 	Member
-	ReplicaID shard.ReplicaID `json:"replica_id"`
+	ReplicaID rafthost.ReplicaID `json:"replica_id"`
 }
 
-func createTopology(config *Config, replicaIDs map[shard.NodeID]shard.ReplicaID) *Topology {
+func createTopology(config *Config, replicaIDs map[shard.NodeID]rafthost.ReplicaID) *Topology {
 	t := &Topology{ClusterID: rand.Uint64() | 1, Layout: config.Layout, ReplicationFactor: config.ReplicationFactor}
 	for _, member := range config.InitialMembers {
 		t.Founders = append(t.Founders, founder{member, replicaIDs[member.ID]})
@@ -59,15 +60,15 @@ func (t *Topology) buildFirstVersion() *Topology {
 
 // listInitialVoters returns the first voters of each shard if the cluster was
 // created with the replica ID local, and otherwise nil.
-func (t *Topology) listInitialVoters(local shard.ReplicaID) map[shard.ID][]shard.ReplicaID {
-	replicaIDs := map[shard.NodeID]shard.ReplicaID{}
+func (t *Topology) listInitialVoters(local rafthost.ReplicaID) map[shard.ID][]rafthost.ReplicaID {
+	replicaIDs := map[shard.NodeID]rafthost.ReplicaID{}
 	for _, founder := range t.Founders {
 		replicaIDs[founder.ID] = founder.ReplicaID
 	}
 	if replicaIDs[local.NodeID()] != local {
 		return nil
 	}
-	voters := map[shard.ID][]shard.ReplicaID{}
+	voters := map[shard.ID][]rafthost.ReplicaID{}
 	for id, nodes := range t.buildFirstVersion().Targets {
 		for _, node := range nodes {
 			voters[id] = append(voters[id], replicaIDs[node])

@@ -13,6 +13,7 @@ import (
 
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 const (
@@ -153,7 +154,7 @@ func (c *Cluster) findShard(ctx context.Context, kind shard.Kind, key []byte) (p
 				continue
 			}
 			placement.Leader = nodes[s.Leader-1]
-			for _, follower := range shard.SubtractNodes(s.Replicas, []shard.NodeID{s.Leader}) {
+			for _, follower := range rafthost.SubtractNodes(s.Replicas, []shard.NodeID{s.Leader}) {
 				placement.Followers = append(placement.Followers, nodes[follower-1])
 			}
 			return nil

@@ -26,6 +26,7 @@ import (
 	"korvel.example/korvel/internal/group/groupservice"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/rafthost"
 	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/internal/wake"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -140,7 +141,7 @@ func (n *node) buildClusterConfig() cluster.Config {
 		InitialMembers: convertMembers(c.Cluster.InitialMembers), SeedMembers: convertMembers(c.Cluster.SeedMembers),
 		Layout:            shard.Layout{AccountShardCount: c.Cluster.AccountShards, GroupShardCount: c.Cluster.GroupShards},
 		ReplicationFactor: c.Cluster.ReplicationFactor, DeadNodeTimeout: c.Cluster.DeadNodeTimeout.Duration,
-		Tuning: shard.Tuning{
+		Tuning: rafthost.Tuning{
 			BlockCacheBytes: storage.BlockCacheBytes, MemTableBytes: storage.MemTableBytes, LogRetentionBytes: storage.LogRetentionBytes,
 			SnapshotBytesPerSecond: storage.SnapshotBytesPerSecond, MinFreeDiskBytes: storage.MinFreeDiskBytes,
 		},

@@ -1,0 +1,158 @@
+package rafthost
+
+import (
+	"cmp"
+	"context"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"korvel.example/korvel/internal/shard"
+)
+
+// leadership is the state of one term as established leader.
+type leadership struct {
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	term   uint64
+
+	// The event loop owns the remaining fields.
+	appended    []appendedProposals // in index order, not yet committed
+	unconfirmed []func(error)       // the reads of the ReadIndex request in flight
+	confirmed   []confirmedReads    // in index order
+	followers   map[ReplicaID]*follower
+	// recentCommits holds the commit index at the last ticks, oldest first. A
+	// follower that has reached the oldest is keeping up.
+	recentCommits    [3]uint64
+	nextCreationTick int
+	isCreating       bool
+	isScheduled      bool // listed in eventLoop.scheduled
+}
+
+func (r *replica) LeaderContext() context.Context {
+	if leadership := r.leadership.Load(); leadership != nil {
+		return leadership.ctx
+	}
+	return nil
+}
+
+func (r *replica) observeRole(ready raft.Ready) {
+	wasLeader := r.role == raft.StateLeader
+	if ready.SoftState != nil {
+		r.role, r.leader = ready.RaftState, ReplicaID(ready.Lead)
+		r.leaderHint.Store(uint32(r.leader.NodeID()))
+	}
+	hasNewTerm := ready.GetTerm() > r.record.Term
+	if r.role != raft.StateLeader || hasNewTerm {
+		r.endLeadership()
+	}
+	// A term without a candidate comes from a replica that has just been verified.
+	if wasLeader && hasNewTerm && r.leader == 0 && ready.GetVote() == raft.None {
+		_ = r.raft.Campaign() // never fails
+	}
+}
+
+// beginLeadership runs when the first entry of the leader's term is applied.
+func (r *replica) beginLeadership() {
+	current := &leadership{term: r.record.Term, followers: map[ReplicaID]*follower{}}
+	current.ctx, current.cancel = context.WithCancelCause(context.Background())
+	for index := range current.recentCommits {
+		current.recentCommits[index] = r.commitIndex
+	}
+	r.leadership.Store(current)
+	r.host.counters.leaderships.Add(1)
+	r.logger.Debug("became leader", "term", current.term)
+	previous, done := r.previousLeaderWork, make(chan struct{})
+	r.previousLeaderWork = done
+	r.host.goroutines.Go(func() {
+		defer close(done)
+		if previous != nil {
+			<-previous
+		}
+		r.service.RunLeader(current.ctx)
+	})
+}
+
+func (r *replica) endLeadership() {
+	if r.transferContext != nil {
+		r.cancelTransfers()
+		r.transferContext = nil
+	}
+	ended := r.leadership.Load()
+	if ended == nil {
+		return
+	}
+	r.intake.mutex.Lock()
+	r.leadership.Store(nil)
+	ended.cancel(shard.ErrNotLeader)
+	proposals, reads := r.intake.proposals, append(r.intake.reads, ended.unconfirmed...)
+	r.intake.proposals, r.intake.reads = nil, nil
+	r.intake.mutex.Unlock()
+	r.host.goroutines.Go(func() {
+		for _, batch := range ended.appended {
+			r.failProposals(batch.proposals, errLeadershipLost)
+		}
+		r.failProposals(proposals, shard.ErrNotLeader)
+		for _, batch := range ended.confirmed {
+			reads = append(reads, batch.callbacks...)
+		}
+		for _, callback := range reads {
+			callback(shard.ErrNotLeader)
+		}
+	})
+}
+
+// isCurrentLeader also covers the messages stepped since the last Ready.
+func (r *replica) isCurrentLeader(term uint64) bool {
+	status := r.raft.BasicStatus()
+	return status.RaftState == raft.StateLeader && status.GetTerm() == term
+}
+
+func (r *replica) startCampaign() {
+	_ = r.raft.Campaign() // never fails
+	r.markDirty()
+}
+
+// campaignAtStart spares the preferred leader the first election timeout.
+func (r *replica) campaignAtStart() {
+	loop := &r.host.loop
+	if r.leader != 0 || r.role == raft.StateCandidate || loop.tickCount-r.createdTick >= electionTicks {
+		return
+	}
+	if targets := loop.targets[r.id]; len(targets) > 0 && targets[0] == r.host.nodeID {
+		r.startCampaign()
+	}
+}
+
+// isLeaderSilent reports whether a follower has missed a heartbeat.
+func (r *replica) isLeaderSilent() bool {
+	return r.role == raft.StateFollower && r.leader != 0 && !r.isRestoring && r.host.loop.tickCount-r.lastContactTick >= 2
+}
+
+func (r *replica) receiveVoteRequest(request *raftpb.Message) {
+	tail := EntryID{request.GetLogTerm(), request.GetIndex()}
+	if tail.Compare(r.record.VoteFloor) < 0 { // I8
+		return
+	}
+	if ReplicaID(request.GetFrom()) == r.leader && request.GetTerm() > r.record.Term {
+		_ = r.raft.ForgetLeader() // the leader has stepped down
+	}
+	r.stepMessage(request)
+	// When two candidates collide, the better one retries without a second timeout.
+	status, order := r.raft.BasicStatus(), r.log.getTail().Compare(tail)
+	isSplitVote := status.RaftState == raft.StateCandidate && request.GetType() == raftpb.MsgVote && request.GetTerm() == status.GetTerm()
+	if isSplitVote && cmp.Or(order, cmp.Compare(status.ID, request.GetFrom())) > 0 || status.RaftState == raft.StatePreCandidate && order > 0 {
+		r.startCampaign()
+	}
+}
+
+func (r *replica) sendVoteRequest(request *raftpb.Message) {
+	switch {
+	case r.log.getTail().Compare(r.record.VoteFloor) < 0: // I8 also covers the vote for itself
+	case request.GetType() == raftpb.MsgVote:
+		// The term is durable first, so a candidate cannot win it twice.
+		r.deliverAfterSync([]*raftpb.Message{request})
+	case !r.host.isDiskFull.Load():
+		r.sendMessage(request)
+	}
+}

@@ -1,0 +1,65 @@
+package rafthost
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+func buildPebbleOptions(config HostConfig, fail func(error)) *pebble.Options {
+	options := &pebble.Options{
+		FS:                          bufferedFS{config.DataFS},
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   int64(config.BlockCacheBytes),
+		MaxOpenFiles:                4096,
+		MemTableSize:                uint64(config.MemTableBytes),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       12,
+		L0StopWritesThreshold:       64,
+		LBaseMaxBytes:               512 << 20,
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, max(3, runtime.GOMAXPROCS(0)/4) },
+		Logger:                      pebbleLogger{config.Logger},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) { // expected when a snapshot is installed
+					config.Logger.Error("a flush or compaction failed and will be retried", "error", err)
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) },
+		},
+	}
+	options.Levels[0].BlockSize = 16 << 10
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.TargetFileSizes[0] = 16 << 20
+	// A flushable ingestion relies on Pebble's log for durability.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Compactions move references instead of message bodies. See journal/message-storage.md.
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 1000, RewriteMinimumAge: 10 * time.Minute, TargetGarbageRatio: 0.25}
+	}
+	// Most values are ciphertext, keys and signatures.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.EnsureDefaults()
+	return options
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return, by Pebble's contract.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic(fmt.Sprintf(format, arguments...))
+}

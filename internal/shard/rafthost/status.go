@@ -1,0 +1,203 @@
+package rafthost
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"korvel.example/korvel/internal/peer"
+	"korvel.example/korvel/internal/shard"
+)
+
+// ReplicaStatus describes one replica. Term and Tail are durable.
+type ReplicaStatus struct {
+	ID         ReplicaID  `json:"id"`
+	Trust      Trust      `json:"trust"`
+	Term       uint64     `json:"term"`
+	Tail       EntryID    `json:"tail"`
+	VoteFloor  EntryID    `json:"vote_floor"`
+	Applied    EntryID    `json:"applied"`
+	Membership Membership `json:"membership"`
+	// PendingMemberships are in the log but not applied.
+	PendingMemberships []Membership `json:"pending_memberships,omitempty"`
+	IsLeader           bool         `json:"is_leader"`
+	WaitReason         string       `json:"wait_reason,omitempty"`
+}
+
+// FindNewestMembership returns the newest membership that one of statuses has applied.
+func FindNewestMembership(statuses []ReplicaStatus) (newest Membership) {
+	for _, status := range statuses {
+		if status.Membership.Version > newest.Version {
+			newest = status.Membership
+		}
+	}
+	return newest
+}
+
+// InspectReplicas returns the status of a shard's replica on each of nodes that
+// has one and answers within timeout, in node order.
+func InspectReplicas(ctx context.Context, transport *peer.Transport, id shard.ID, nodes []shard.NodeID, timeout time.Duration) []ReplicaStatus {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
+	statuses := make([]ReplicaStatus, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() {
+			reply, err := CallPeer(ctx, transport, node, peer.LaneControl, peer.Message{Method: methodInspect, Tag: uint64(id)})
+			if err != nil || json.Unmarshal(reply, &statuses[index]) != nil {
+				statuses[index].ID = 0
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(statuses, func(status ReplicaStatus) bool { return status.ID == 0 })
+}
+
+// CallPeer is the blocking form of peer.Transport.Call.
+func CallPeer(ctx context.Context, transport *peer.Transport, node shard.NodeID, lane peer.Lane, message peer.Message) ([]byte, error) {
+	return shard.AwaitCallback(ctx, func(callback func([]byte, error)) { transport.Call(node, lane, message, callback) })
+}
+
+func (h *Host) handleInspect(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
+	h.events.push(func() {
+		r, err := h.findReplica(shard.ID(message.Tag))
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		r.processReady()
+		status, err := r.buildStatus()
+		h.loop.runAfterSync(func() { reply(mustMarshalJSON(status), err) })
+	})
+}
+
+// findReplica returns the replica of a shard unless its state is being replaced.
+func (h *Host) findReplica(id shard.ID) (*replica, error) {
+	r := h.getReplicas()[id]
+	if r == nil || r.isRestoring {
+		return nil, fmt.Errorf("node %d has no usable replica of shard %s", h.nodeID, id)
+	}
+	return r, nil
+}
+
+func (r *replica) buildStatus() (ReplicaStatus, error) {
+	status := ReplicaStatus{
+		ID: r.record.ID, Trust: r.record.Trust, Term: r.record.Term, Tail: r.log.getTail(), Applied: r.applied,
+		VoteFloor: r.record.VoteFloor, Membership: r.membership, IsLeader: r.leadership.Load() != nil, WaitReason: r.explainWait(),
+	}
+	for _, entry := range r.log.listCachedAfter(r.applied.Index) {
+		if entry.GetType() == raftpb.EntryConfChange {
+			_, pending, err := decodeChange(entry.Data)
+			if err != nil {
+				return status, err
+			}
+			status.PendingMemberships = append(status.PendingMemberships, pending)
+		}
+	}
+	return status, nil
+}
+
+// GetLeader returns the node that this node's replica takes for the leader of a
+// shard, or 0. term is non-zero only if this node is the established leader.
+func (h *Host) GetLeader(id shard.ID) (node shard.NodeID, term uint64) {
+	r := h.getReplicas()[id]
+	if r == nil {
+		return 0, 0
+	}
+	if leadership := r.leadership.Load(); leadership != nil {
+		return h.nodeID, leadership.term
+	}
+	return shard.NodeID(r.leaderHint.Load()), 0
+}
+
+// LedShard is a shard as its leader sees it.
+type LedShard struct {
+	Membership Membership `json:"membership"`
+	// CommandRate is a moving average of the commands applied per second.
+	CommandRate float64 `json:"command_rate,omitempty"`
+}
+
+// ListLedShards returns the shards that this node leads.
+func (h *Host) ListLedShards() (map[shard.ID]LedShard, error) {
+	led := map[shard.ID]LedShard{}
+	if err := h.runOnLoop(func() error {
+		for id, r := range h.getReplicas() {
+			if r.leadership.Load() != nil {
+				led[id] = LedShard{r.membership, math.Round(r.recentCommandCount / commandRateTicks / h.config.TickInterval.Seconds())}
+			}
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	return led, nil
+}
+
+type counters struct {
+	appliedCommands, refusedProposals, leaderships, installedSnapshots, logSyncs, logSyncNanoseconds, congestedTicks atomic.Uint64
+}
+
+// Statistics holds a host's gauges, and its counters since it was opened.
+type Statistics struct {
+	ReplicaCount           int
+	LeaderCount            int
+	LeaderlessCount        int // replicas that know no leader
+	IsDiskFull             bool
+	ProposedBytes          int64
+	AppliedCommandCount    uint64
+	RefusedProposalCount   uint64
+	LeadershipCount        uint64
+	InstalledSnapshotCount uint64
+	LogSyncCount           uint64
+	LogSyncDuration        time.Duration
+	// CongestedDuration is the time for which a log write or an applier was more than a tick behind.
+	CongestedDuration time.Duration
+}
+
+// StoreStatistics describes the Pebble store that holds the state of a host's replicas.
+type StoreStatistics struct {
+	LiveBytes uint64
+	// ReadAmplification is the number of tables that a point read may consult.
+	ReadAmplification             int
+	CacheHitCount, CacheMissCount int64
+	// WriteStallCount is how often appliers had to wait for a flush or a compaction.
+	WriteStallCount uint64
+}
+
+// GetStoreStatistics returns the statistics of the store. The host must be open.
+func (h *Host) GetStoreStatistics() StoreStatistics {
+	metrics := h.storage.db.Metrics()
+	return StoreStatistics{
+		LiveBytes: metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize, ReadAmplification: metrics.ReadAmp(),
+		CacheHitCount: metrics.BlockCache.Hits, CacheMissCount: metrics.BlockCache.Misses, WriteStallCount: h.storage.writeStallCount.Load(),
+	}
+}
+
+// GetStatistics returns the current statistics without blocking.
+func (h *Host) GetStatistics() Statistics {
+	c := &h.counters
+	statistics := Statistics{
+		IsDiskFull: h.isDiskFull.Load(), ProposedBytes: h.proposedBytes.Load(),
+		AppliedCommandCount: c.appliedCommands.Load(), RefusedProposalCount: c.refusedProposals.Load(),
+		LeadershipCount: c.leaderships.Load(), InstalledSnapshotCount: c.installedSnapshots.Load(),
+		LogSyncCount: c.logSyncs.Load(), LogSyncDuration: time.Duration(c.logSyncNanoseconds.Load()),
+		CongestedDuration: time.Duration(c.congestedTicks.Load()) * h.config.TickInterval,
+	}
+	for id := range h.getReplicas() {
+		statistics.ReplicaCount++
+		if leader, term := h.GetLeader(id); term != 0 {
+			statistics.LeaderCount++
+		} else if leader == 0 {
+			statistics.LeaderlessCount++
+		}
+	}
+	return statistics
+}

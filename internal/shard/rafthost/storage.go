@@ -1,0 +1,293 @@
+package rafthost
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/durable"
+	"korvel.example/korvel/internal/shard/wal"
+)
+
+// The entries of the data directory.
+const (
+	diskFormatVersion = 1
+	formatFileName    = "format.json"
+	lockFileName      = "lock"
+	// corruptionFileName makes the next start quarantine the state.
+	corruptionFileName = "state-corrupt.json"
+	logDirectoryName   = "log"
+	stateDirectoryName = "state"
+	// stagingDirectoryName holds the tables of incoming snapshots.
+	stagingDirectoryName = "staging"
+)
+
+type diskFormat struct {
+	Version int          `json:"version"`
+	NodeID  shard.NodeID `json:"node_id"`
+}
+
+// storage is a node's write-ahead log, state and high-water mark.
+type storage struct {
+	config   HostConfig
+	log      *wal.Log
+	db       *pebble.DB
+	options  *pebble.Options
+	markFile *markFile
+	closers  []io.Closer
+
+	writeStallCount atomic.Uint64
+}
+
+// recoveredReplica is a replica as found on disk.
+type recoveredReplica struct {
+	loggedState
+	appliedState
+}
+
+func (c HostConfig) getPath(name string) string { return c.DataFS.PathJoin(c.DataDirectory, name) }
+
+func openStorage(config HostConfig, fail func(error)) (*storage, map[shard.ID]recoveredReplica, error) {
+	s := &storage{config: config}
+	recovered, err := s.open(fail)
+	if err != nil {
+		return nil, nil, errors.Join(err, recordCorruption(config, err), s.close())
+	}
+	return s, recovered, nil
+}
+
+func (s *storage) open(fail func(error)) (map[shard.ID]recoveredReplica, error) {
+	if err := s.claimDirectory(); err != nil {
+		return nil, err
+	}
+	if err := s.syncExistingEntries(); err != nil {
+		return nil, fmt.Errorf("sync the existing files: %w", err)
+	}
+	if err := s.openState(fail); err != nil {
+		return nil, err
+	}
+	replay, err := s.openLog()
+	if err != nil {
+		return nil, err
+	}
+	if s.markFile, err = openMarkFile(s.config.RuntimeDirectory, s.config.Transport.NodeID()); err != nil {
+		return nil, err
+	}
+	s.closers = append(s.closers, s.markFile)
+	return s.recoverReplicas(replay, s.markFile.assessLog(s.log))
+}
+
+func (s *storage) claimDirectory() error {
+	fileSystem := s.config.DataFS
+	if err := durable.CreateDirectory(fileSystem, s.config.DataDirectory); err != nil {
+		return err
+	}
+	lock, err := fileSystem.Lock(s.config.getPath(lockFileName))
+	if err != nil {
+		return fmt.Errorf("acquire the lock, which another process may hold: %w", err)
+	}
+	s.closers = append(s.closers, lock)
+	actual, expected := diskFormat{}, diskFormat{diskFormatVersion, s.config.Transport.NodeID()}
+	found, err := durable.ReadJSON(fileSystem, s.config.getPath(formatFileName), &actual)
+	if err != nil {
+		return fmt.Errorf("its format version and node ID are unknown; restore the file, or empty the directory to have the other nodes rebuild it: %w", err)
+	}
+	if !found {
+		actual, err = expected, durable.WriteJSON(fileSystem, s.config.getPath(formatFileName), expected)
+	}
+	if err != nil {
+		return err
+	}
+	if actual != expected {
+		return fmt.Errorf("found format version %d of node %d, expected version %d of node %d", actual.Version, actual.NodeID, expected.Version, expected.NodeID)
+	}
+	staging := s.config.getPath(stagingDirectoryName)
+	return errors.Join(fileSystem.RemoveAll(staging), durable.CreateDirectory(fileSystem, staging))
+}
+
+// syncExistingEntries precedes every acknowledgement that depends on them (P1), because a
+// restored directory may exist only in the page cache. It skips the lock file: closing any
+// descriptor of that would release the lock.
+func (s *storage) syncExistingEntries() error {
+	fileSystem, directory := s.config.DataFS, s.config.DataDirectory
+	for _, name := range []string{formatFileName, corruptionFileName, logDirectoryName, stateDirectoryName} {
+		if err := durable.SyncRecursively(fileSystem, s.config.getPath(name)); err != nil {
+			return err
+		}
+	}
+	// The parent of a mount point may be unreadable, or on a file system without fsync.
+	if err := durable.SyncDirectory(fileSystem, s.config.getPath("..")); err != nil {
+		s.config.Logger.Warn("the parent of the data directory cannot be synced", "error", err)
+	}
+	return durable.SyncDirectory(fileSystem, directory)
+}
+
+// recordCorruption remembers across a restart that err reports corrupt state.
+func recordCorruption(config HostConfig, err error) error {
+	if !pebble.IsCorruptionError(err) {
+		return nil
+	}
+	return durable.WriteJSON(config.DataFS, config.getPath(corruptionFileName), err.Error())
+}
+
+// quarantineEntries renames entries of the data directory and keeps them for
+// the operator, because they may be the last copy.
+func (s *storage) quarantineEntries(cause any, names ...string) error {
+	for _, name := range names {
+		destination := s.config.getPath(fmt.Sprintf("quarantine-%d-%s", time.Now().UnixNano(), name))
+		s.config.Logger.Error("quarantining corrupt data; the replicas will be rebuilt from other nodes", "path", destination, "cause", cause)
+		if err := s.config.DataFS.Rename(s.config.getPath(name), destination); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return durable.SyncDirectory(s.config.DataFS, s.config.DataDirectory)
+}
+
+func (s *storage) openState(fail func(error)) error {
+	var cause string
+	isCorrupt, err := durable.ReadJSON(s.config.DataFS, s.config.getPath(corruptionFileName), &cause)
+	if isCorrupt {
+		err = s.quarantineEntries(cause, stateDirectoryName, corruptionFileName)
+	}
+	if err != nil {
+		return err
+	}
+	s.options = buildPebbleOptions(s.config, fail)
+	s.options.EventListener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { s.writeStallCount.Add(1) }
+	s.db, err = pebble.Open(s.config.getPath(stateDirectoryName), s.options)
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+		if err = s.quarantineEntries(err, stateDirectoryName); err == nil {
+			s.db, err = pebble.Open(s.config.getPath(stateDirectoryName), s.options)
+		}
+	}
+	if err == nil {
+		s.closers = append(s.closers, s.db)
+	}
+	return err
+}
+
+func (s *storage) openLog() (replay logReplay, err error) {
+	openOnce := func() {
+		replay = logReplay{}
+		s.log, err = wal.Open(s.config.DataFS, s.config.getPath(logDirectoryName), s.config.LogRetentionBytes/retainedSegmentCount, replay.visitRecord)
+	}
+	if openOnce(); errors.Is(err, wal.ErrCorrupt) {
+		if err = s.quarantineEntries(err, logDirectoryName); err == nil {
+			openOnce()
+		}
+	}
+	if err == nil {
+		s.closers = append(s.closers, s.log)
+	}
+	return replay, err
+}
+
+// recoverReplicas joins the state in Pebble with the log. It makes each
+// replica's trust durable before the high-water mark advances, so that a second
+// restart cannot promote an unverified disk (I8).
+func (s *storage) recoverReplicas(replay logReplay, diskTrust Trust) (map[shard.ID]recoveredReplica, error) {
+	states, err := s.listAppliedStates()
+	if err != nil {
+		return nil, err
+	}
+	recovered, batch := map[shard.ID]recoveredReplica{}, &wal.Batch{}
+	batch.Reset(s.log.GetEndMark().Position)
+	reader := s.log.NewReader()
+	defer reader.Close()
+	for id, state := range states {
+		logged := cmp.Or(replay[id], &loggedState{})
+		logged.record.Trust = min(logged.record.Trust, diskTrust)
+		wasReset := logged.alignWith(state)
+		appendJSONRecord(batch, recordReplica, id, logged.record)
+		if wasReset { // after the record, because it erases the evidence for a lower trust
+			appendJSONRecord(batch, recordReset, id, state.Applied)
+		}
+		for index := state.Applied.Index + 1; index <= logged.log.getLastIndex(); index++ {
+			data, err := readEntryData(reader, *logged.log.getEntry(index))
+			if err != nil {
+				return nil, err
+			}
+			logged.log.cacheEntry(logged.log.buildEntry(index, data))
+		}
+		recovered[id] = recoveredReplica{*logged, state}
+	}
+	s.config.Logger.Info("recovered replicas", "replica_count", len(recovered), "disk", diskTrust.String())
+	return recovered, s.writeBatch(batch)
+}
+
+// alignWith makes the log continue from state, and reports whether that emptied it.
+func (s *loggedState) alignWith(state appliedState) (wasReset bool) {
+	applied := state.Applied
+	if s.record.ID != state.ReplicaID || max(s.log.base.Index, s.record.Compacted.Index) > applied.Index {
+		// The log was lost, belongs to another replica, or is newer than the state.
+		*s = loggedState{record: replicaRecord{ID: state.ReplicaID, Trust: TrustStale}}
+	}
+	switch {
+	case s.log.base.Term != 0:
+	case s.log.base.Index == applied.Index:
+		s.log.base = applied
+	case s.log.base.Index == s.record.Compacted.Index:
+		s.log.base = s.record.Compacted
+	case len(s.log.entries) > 0: // the first entry supplies the term
+		s.log.compactTo(s.log.base.Index + 1)
+	}
+	if wasReset = !s.log.hasEntry(applied); wasReset { // a crash followed the ingestion of a snapshot
+		s.log.reset(applied)
+	}
+	s.commitIndex = min(max(s.commitIndex, s.record.AppliedIndex, applied.Index), s.log.getLastIndex())
+	if term := s.log.getTail().Term; s.record.Term < term {
+		s.record.Term, s.record.Vote = term, 0
+	}
+	return wasReset
+}
+
+func (s *storage) listAppliedStates() (map[shard.ID]appliedState, error) {
+	iterator, err := s.db.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	states := map[shard.ID]appliedState{}
+	for valid := iterator.First(); valid && err == nil; {
+		id := shard.ID(binary.BigEndian.Uint32(iterator.Key()))
+		states[id], err = readAppliedState(s.db, id)
+		valid = iterator.SeekGE(getKeyRange(id).End)
+	}
+	return states, cmp.Or(err, iterator.Close())
+}
+
+// writeBatch syncs batch and then advances the high-water mark. Nothing in the
+// batch is acknowledged before it returns (P1, I8).
+func (s *storage) writeBatch(batch *wal.Batch) error {
+	if err := s.log.WriteBatch(batch); err != nil {
+		return fmt.Errorf("write the log: %w", err)
+	}
+	return s.markFile.writeMark(s.log.GetEndMark())
+}
+
+// persistAppliedStates durably stores metadata that no log entry can reproduce.
+func (s *storage) persistAppliedStates(states map[shard.ID]appliedState) error {
+	for id, state := range states {
+		if err := newBatchStore(s.db, id).commitWrites(state, true); err != nil {
+			return err
+		}
+	}
+	return s.db.Flush()
+}
+
+func (s *storage) close() error {
+	var err error
+	for _, closer := range slices.Backward(s.closers) {
+		err = errors.Join(err, closer.Close())
+	}
+	s.closers = nil
+	return err
+}

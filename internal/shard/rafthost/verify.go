@@ -1,0 +1,192 @@
+package rafthost
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"korvel.example/korvel/internal/shard"
+)
+
+// Trust says whether a replica's disk is known to hold everything that the
+// replica acknowledged. I8: only a verified replica runs Raft.
+type Trust uint8
+
+// The levels of trust, in increasing order.
+const (
+	// TrustStale means that the disk is known to be old. The replica must be
+	// replaced by one with a new ID; its data is kept until then.
+	TrustStale Trust = iota
+	// TrustUnverified means that the high-water mark is gone, as after a reboot.
+	// The replica needs the durable state of every other voter.
+	TrustUnverified
+	// TrustVerified means that the replica takes part in its shard.
+	TrustVerified
+)
+
+// String returns the lower-case name of the level.
+func (t Trust) String() string {
+	return [...]string{"stale", "unverified", "verified"}[min(t, TrustVerified)]
+}
+
+const (
+	// readmissionTicks is how long a replica attempts verification before it
+	// also accepts replacement, which a quorum can do while a voter is down.
+	readmissionTicks = 100
+	// membershipCheckTicks is how long a replica goes without a leader before it
+	// asks the other members for the current membership.
+	membershipCheckTicks = 20
+	pollTimeout          = 3 * time.Second
+)
+
+func (r *replica) needsReadmission() bool {
+	return r.record.Trust == TrustStale && !r.isRestoring ||
+		r.record.Trust == TrustUnverified && r.ignoredHeartbeatCount > readmissionTicks
+}
+
+func (r *replica) markStale(cause string) {
+	r.logger.Warn("the replica's disk is old", "cause", cause)
+	r.stopRaft()
+	r.record.Trust = TrustStale
+	r.saveRecord()
+}
+
+// peerPoll is the result of inspecting the replicas of a shard.
+type peerPoll struct {
+	membership Membership // the newest that any replica has applied
+	maxTerm    uint64
+	bestTail   EntryID
+	// absent holds the voters whose durable state is unavailable or stale.
+	absent []ReplicaID
+	// hasLaggingVoter means that some voter has not applied membership.
+	hasLaggingVoter bool
+}
+
+func (r *replica) pollPeersIfDue() {
+	tickCount := r.host.loop.tickCount
+	silentTickCount := tickCount - r.lastContactTick
+	isVerificationDue := r.record.Trust == TrustUnverified && (silentTickCount < readmissionTicks || tickCount%5 == 0)
+	if r.isPolling || !isVerificationDue && (silentTickCount+1)%membershipCheckTicks != 0 {
+		return
+	}
+	r.isPolling = true
+	nodes := append(ListNodes(r.getKnownMembership().Voters), r.host.loop.targets[r.id]...)
+	r.host.goroutines.Go(func() {
+		poll := r.host.pollPeers(r.id, append(nodes, r.host.nodeID))
+		r.host.events.push(func() { r.finishPoll(poll) })
+	})
+}
+
+func (r *replica) getKnownMembership() Membership {
+	if r.membership.Version == 0 {
+		return r.creatorMembership
+	}
+	return r.membership
+}
+
+// pollPeers inspects nodes, and then the nodes of any voters that they name. An
+// old disk may have an old membership, but each change to a membership is in
+// the log of a quorum of its voters, so this reaches the current one.
+func (h *Host) pollPeers(id shard.ID, nodes []shard.NodeID) peerPoll {
+	var poll peerPoll
+	var statuses []ReplicaStatus
+	var inspected []shard.NodeID
+	for len(nodes) > 0 {
+		statuses = append(statuses, InspectReplicas(h.ctx, h.config.Transport, id, nodes, pollTimeout)...)
+		inspected = append(inspected, nodes...)
+		poll = summarizePoll(statuses)
+		nodes = slices.DeleteFunc(ListNodes(poll.absent), func(node shard.NodeID) bool { return slices.Contains(inspected, node) })
+	}
+	return poll
+}
+
+func summarizePoll(statuses []ReplicaStatus) peerPoll {
+	poll := peerPoll{membership: FindNewestMembership(statuses)}
+	voters := slices.Clone(poll.membership.Voters)
+	for _, status := range statuses {
+		for _, pending := range status.PendingMemberships {
+			if pending.Version > poll.membership.Version {
+				voters = append(voters, pending.Voters...)
+			}
+		}
+	}
+	slices.Sort(voters)
+	for _, voter := range slices.Compact(voters) {
+		index := slices.IndexFunc(statuses, func(status ReplicaStatus) bool { return status.ID == voter })
+		if index < 0 || statuses[index].Trust == TrustStale {
+			poll.absent = append(poll.absent, voter)
+			continue
+		}
+		poll.hasLaggingVoter = poll.hasLaggingVoter || statuses[index].Membership.Version < poll.membership.Version
+		poll.maxTerm = max(poll.maxTerm, statuses[index].Term)
+		poll.bestTail = selectLatestEntry(poll.bestTail, statuses[index].Tail, statuses[index].VoteFloor)
+	}
+	return poll
+}
+
+func selectLatestEntry(ids ...EntryID) EntryID { return slices.MaxFunc(ids, EntryID.Compare) }
+
+func (r *replica) finishPoll(poll peerPoll) {
+	r.isPolling = false
+	switch {
+	case r.isStopped || r.isRestoring || poll.membership.Version < r.getKnownMembership().Version:
+	case r.isExcludedBy(poll.membership):
+		// Until every voter knows of the removal, this replica may be the only
+		// one that can tell them that it is committed.
+		if len(poll.absent) == 0 && !poll.hasLaggingVoter {
+			r.destroy()
+		}
+	case r.record.Trust == TrustVerified:
+		r.learnCommit(poll.membership.ChangeID)
+	case r.record.Trust == TrustStale:
+	case len(poll.absent) > 0:
+		r.absentVoters = poll.absent
+	default:
+		// I8. The new term is later than any in which the replica may have voted.
+		// It also deposes the leader, whose record of this replica's
+		// acknowledgements may be ahead of the disk.
+		r.record.Term, r.record.Vote = max(poll.maxTerm, r.record.Term)+1, raft.None
+		r.record.VoteFloor = selectLatestEntry(r.record.VoteFloor, poll.bestTail)
+		r.record.Trust, r.createdTick = TrustVerified, r.host.loop.tickCount
+		r.saveRecord()
+		r.startRaft()
+	}
+}
+
+// learnCommit commits a membership change that another replica has applied. If
+// its leader failed before announcing that, an election would still need a quorum
+// of the previous voters, which may no longer exist.
+func (r *replica) learnCommit(id EntryID) {
+	if r.processReady(); id.Index > r.commitIndex && r.log.hasEntry(id) {
+		r.stepMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(r.record.Term), Commit: &id.Index})
+	}
+}
+
+// isExcludedBy reports whether a committed membership proves that the replica
+// will never be a member again. A replica can be added only by the change that
+// directly follows the membership for which it was created.
+func (r *replica) isExcludedBy(committed Membership) bool {
+	return committed.Version > r.creatorMembership.Version && committed.Version >= r.membership.Version && !committed.HasMember(r.record.ID)
+}
+
+// explainWait returns why the replica is not following or leading, or "".
+func (r *replica) explainWait() string {
+	switch {
+	case r.record.Trust == TrustStale:
+		return "the disk is old or corrupt; waiting for a quorum of the other replicas to replace this one"
+	case r.record.Trust == TrustUnverified:
+		return fmt.Sprintf("the disk is unverified after a reboot; waiting for intact replicas on nodes %v", ListNodes(r.absentVoters))
+	case r.host.isDiskFull.Load():
+		return "the disk is full"
+	case r.membership.Version == 0:
+		return "waiting for a snapshot"
+	case r.leader == 0 && r.log.getTail().Compare(r.record.VoteFloor) < 0:
+		return fmt.Sprintf("no leader; waiting for a candidate that has entry %d of term %d", r.record.VoteFloor.Index, r.record.VoteFloor.Term)
+	case r.leader == 0:
+		return fmt.Sprintf("no leader; waiting for a quorum of nodes %v", ListNodes(r.membership.Voters))
+	}
+	return ""
+}
