@@ -9,6 +9,7 @@ import (
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/traffic"
 )
 
 const (
@@ -101,6 +102,6 @@ func (r *router) CallNode(ctx context.Context, node shard.NodeID, method shard.M
 	return reply, decodeError(err)
 }
 
-func (r *router) SendToNode(node shard.NodeID, method shard.Method, payload []byte) error {
+func (r *router) SendToNode(node shard.NodeID, _ traffic.Class, method shard.Method, payload []byte) error {
 	return decodeError(r.node.transport.Send(node, peer.LaneRequest, peer.Message{Method: peer.Method(method), Payload: payload}))
 }

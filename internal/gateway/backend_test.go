@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/shardtest"
+	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -135,12 +136,12 @@ type interceptingRouter struct {
 	backend *backend
 }
 
-func (r interceptingRouter) SendToNode(node shard.NodeID, method shard.Method, payload []byte) error {
+func (r interceptingRouter) SendToNode(node shard.NodeID, class traffic.Class, method shard.Method, payload []byte) error {
 	intercept := r.backend.interceptPush.Load()
 	if intercept == nil {
-		return r.Router.SendToNode(node, method, payload)
+		return r.Router.SendToNode(node, class, method, payload)
 	}
-	(*intercept)(func() { _ = r.Router.SendToNode(node, method, payload) })
+	(*intercept)(func() { _ = r.Router.SendToNode(node, class, method, payload) })
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -240,5 +241,5 @@ func (s *publishingService) sendNextPush(stream *pushStream, push *servicepb.Pus
 func (s *publishingService) sendPush(stream *pushStream, push *servicepb.Push) {
 	push.ShardId, push.StreamId = uint32(s.id), stream.id
 	// The gateway detects a lost push by the number of the next one.
-	_ = s.router.SendToNode(stream.node, servicepb.NodeMethodPush, encodeMessage(push))
+	_ = s.router.SendToNode(stream.node, traffic.Interactive, servicepb.NodeMethodPush, encodeMessage(push))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -36,14 +37,14 @@ var (
 	GetHeads    = NewStub[HeadsRequest, HeadsResponse](MethodGetHeads)
 
 	// Served by account shards.
-	GetDeviceState    = NewStub[Caller, DeviceState](MethodGetDeviceState)
-	RenewLease        = NewStub[LeaseRequest, LeaseGrant](MethodRenewLease)
-	PrepareJoins      = NewStub[PrepareJoinRequest, PrepareJoinResponse](MethodPrepareJoin)
-	ReportMemberships = NewStub[MembershipReports, Empty](MethodReportMemberships)
+	GetDeviceState    = NewStub[Caller, DeviceState](MethodGetDeviceState).WithClass(traffic.Revocation)
+	RenewLease        = NewStub[LeaseRequest, LeaseGrant](MethodRenewLease).WithClass(traffic.Control)
+	PrepareJoins      = NewStub[PrepareJoinRequest, PrepareJoinResponse](MethodPrepareJoin).WithClass(traffic.Revocation)
+	ReportMemberships = NewStub[MembershipReports, Empty](MethodReportMemberships).WithClass(traffic.Revocation)
 
 	// Served by group shards.
-	ResolveJoins = NewStub[ResolveJoinRequest, MembershipReports](MethodResolveJoin)
-	Evict        = NewStub[EvictRequest, Empty](MethodEvict)
+	ResolveJoins = NewStub[ResolveJoinRequest, MembershipReports](MethodResolveJoin).WithClass(traffic.Revocation)
+	Evict        = NewStub[EvictRequest, Empty](MethodEvict).WithClass(traffic.Revocation)
 )
 
 // Message is a pointer to the generated message type T.
@@ -56,11 +57,18 @@ type Message[T any] interface {
 // Stub encodes and decodes the request type In and the reply type Out of one shard method.
 type Stub[In, Out any, InPointer Message[In], OutPointer Message[Out]] struct {
 	Method shard.Method
+	class  traffic.Class
 }
 
 // NewStub returns the Stub of method.
 func NewStub[In, Out any, InPointer Message[In], OutPointer Message[Out]](method shard.Method) Stub[In, Out, InPointer, OutPointer] {
 	return Stub[In, Out, InPointer, OutPointer]{Method: method}
+}
+
+// WithClass returns a Stub whose calls have class instead of that of their context.
+func (s Stub[In, Out, InPointer, OutPointer]) WithClass(class traffic.Class) Stub[In, Out, InPointer, OutPointer] {
+	s.class = class
+	return s
 }
 
 // Call sends input to the leader of the shard id and waits for the reply.
@@ -74,6 +82,9 @@ func (s Stub[In, Out, InPointer, OutPointer]) CallAsync(ctx context.Context, rou
 	if err != nil {
 		callback(nil, err)
 		return
+	}
+	if s.class != traffic.Interactive {
+		ctx = traffic.WithClass(ctx, s.class)
 	}
 	router.CallAsync(ctx, id, s.Method, payload, func(reply []byte, err error) {
 		output := new(Out)
@@ -129,5 +140,5 @@ const (
 // before this function returns.
 func RequestLeaseRenewal(router shard.Router, node shard.NodeID, id shard.ID) {
 	payload, _ := (&RenewalRequest{ShardId: uint32(id)}).MarshalVT()
-	_ = router.SendToNode(node, NodeMethodRequestRenewal, payload)
+	_ = router.SendToNode(node, traffic.Control, NodeMethodRequestRenewal, payload)
 }

@@ -1,6 +1,10 @@
 package shard
 
-import "context"
+import (
+	"context"
+
+	"korvel.example/korvel/internal/traffic"
+)
 
 // Reader reads one shard's ordered key space.
 //
@@ -113,6 +117,8 @@ type Request struct {
 	Context context.Context
 	From    NodeID
 	Method  Method
+	// Class is that of the caller's context (traffic.WithClass). The reply has the same.
+	Class traffic.Class
 	// Payload may be retained but not modified.
 	Payload []byte
 	// Reply must be called exactly once, from any goroutine. It does not block
@@ -146,8 +152,8 @@ type Router interface {
 	RegisterNodeHandler(method Method, handler func(Request))
 	// CallNode sends one request to a node, which may be this one.
 	CallNode(ctx context.Context, node NodeID, method Method, payload []byte) ([]byte, error)
-	// SendToNode queues a one-way message without blocking. Messages to one
-	// node arrive in order, and may be lost. For this node, the handler runs
-	// before SendToNode returns.
-	SendToNode(node NodeID, method Method, payload []byte) error
+	// SendToNode queues a one-way message without blocking. Messages of one
+	// class to one node arrive in order, and may be lost. For this node, the
+	// handler runs before SendToNode returns.
+	SendToNode(node NodeID, class traffic.Class, method Method, payload []byte) error
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 )
 
 // DataNode is the node that hosts every shard.
@@ -134,7 +135,7 @@ func (r *router) Call(ctx context.Context, id shard.ID, method shard.Method, pay
 	return shard.AwaitCallback(ctx, func(callback func([]byte, error)) { r.CallAsync(ctx, id, method, payload, callback) })
 }
 
-func (r *router) CallAsync(_ context.Context, id shard.ID, method shard.Method, payload []byte, callback func([]byte, error)) {
+func (r *router) CallAsync(ctx context.Context, id shard.ID, method shard.Method, payload []byte, callback func([]byte, error)) {
 	fault := r.cluster.selectFault(id, method, payload)
 	leader := r.cluster.getReplica(id)
 	if fault == DropRequest || leader == nil || leader.LeaderContext() == nil {
@@ -142,7 +143,9 @@ func (r *router) CallAsync(_ context.Context, id shard.ID, method shard.Method, 
 		return
 	}
 	deliver := func(reply func([]byte, error)) {
-		leader.service.HandleRequest(shard.Request{Context: leader.ctx, From: r.node, Method: method, Payload: payload, Reply: reply})
+		leader.service.HandleRequest(shard.Request{
+			Context: leader.ctx, From: r.node, Method: method, Class: traffic.GetClass(ctx), Payload: payload, Reply: reply,
+		})
 	}
 	switch fault {
 	case DropReply:
@@ -166,7 +169,7 @@ func (r *router) CallNode(ctx context.Context, node shard.NodeID, method shard.M
 	})
 }
 
-func (r *router) SendToNode(node shard.NodeID, method shard.Method, payload []byte) error {
+func (r *router) SendToNode(node shard.NodeID, _ traffic.Class, method shard.Method, payload []byte) error {
 	return r.deliverToNode(node, method, payload, func([]byte, error) {})
 }
 
