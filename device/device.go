@@ -1,223 +1,51 @@
 package device
 
-import (
-	"cmp"
-	"context"
-	"crypto/ed25519"
-	"fmt"
-	"maps"
-	"slices"
-	"strings"
-	"sync"
-	"sync/atomic"
+import "korvel.example/korvel/internal/deviceengine"
 
-	"korvel.example/korvel/credential"
-	"korvel.example/korvel/device/internal/storepb"
-	"korvel.example/korvel/device/store"
-	"korvel.example/korvel/mls"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
-	"korvel.example/korvel/virtualclient"
+type (
+	Device     = deviceengine.Device
+	Link       = deviceengine.Link
+	Config     = deviceengine.Config
+	Shared     = deviceengine.Shared
+	SignInFunc = deviceengine.SignInFunc
+	ID         = deviceengine.ID
+	GroupID    = deviceengine.GroupID
+	GroupState = deviceengine.GroupState
+	Position   = deviceengine.Position
+	Change     = deviceengine.Change
+	KeyPackage = deviceengine.KeyPackage
+	Event      = deviceengine.Event
+	EventKind  = deviceengine.EventKind
 )
 
-// ID identifies a device. It is the device's Ed25519 public key.
-type ID = credential.DeviceID
+const (
+	MaxPlaintextBytes    = deviceengine.MaxPlaintextBytes
+	EventMessage         = deviceengine.EventMessage
+	EventGap             = deviceengine.EventGap
+	EventJoined          = deviceengine.EventJoined
+	EventRemoved         = deviceengine.EventRemoved
+	EventMalformedCommit = deviceengine.EventMalformedCommit
+)
 
-// Device is one device of a user.
-type Device struct {
-	config     Config
-	key        ed25519.PrivateKey
-	mlsConfig  *mls.Config
-	keyring    *virtualclient.Keyring
-	account    *account
-	writer     *writer
-	inbox      inbox
-	refresher  refresher
-	stateCache stateCache
-	// repairChanged is broadcast when groupView.awaitsRepair of any group may have changed.
-	repairChanged signal
-
-	// ctx ends, with the cause that Err returns, when the device stops for good.
-	ctx                  context.Context
-	cancel               context.CancelCauseFunc
-	isEnrolled, isClosed atomic.Bool
-
-	lifecycleMutex               sync.Mutex
-	connection                   atomic.Pointer[connection]
-	maintenanceTask, keyringTask task
-
-	groupsMutex sync.RWMutex
-	groups      map[GroupID]*group
-}
-
-func newDevice(config Config, stored *storepb.Account) *Device {
-	config.User, config.Name = stored.User, stored.DeviceName
-	d := &Device{config: config, key: ed25519.NewKeyFromSeed(stored.DeviceKeySeed), groups: map[GroupID]*group{}}
-	d.ctx, d.cancel = context.WithCancelCause(context.Background())
-	d.mlsConfig = config.Shared.volatileConfig
-	if config.Store != nil {
-		d.mlsConfig, d.writer = config.Shared.storedConfig, &writer{store: config.Store, fail: d.stop}
-	}
-	d.keyring = virtualclient.NewKeyring(d.mlsConfig)
-	d.account = &account{device: d, stored: stored, pending: map[string]*virtualclient.Transition{}}
-	return d
-}
-
-// Open resumes the device in config.Store and connects it. It does not wait for the network, and
-// loads a group's secrets and tree on first use.
-func Open(config Config) (*Device, error) {
-	if err := config.applyDefaults(); err != nil {
-		return nil, err
-	}
-	d, err := loadDevice(config, config.Store)
-	if err != nil {
-		return nil, err
-	}
-	d.Connect()
-	return d, nil
-}
-
-// readAccount returns nil if source holds no device.
-func readAccount(source store.Store) (*storepb.Account, error) {
-	if source == nil {
-		return nil, nil
-	}
-	stored := &storepb.Account{}
-	value, err := source.Get(accountKey)
-	switch err = cmp.Or(err, stored.UnmarshalVT(value)); {
-	case err != nil:
-		return nil, fmt.Errorf("%w: reading key %q: %w", ErrStorage, accountKey, err)
-	case value == nil:
-		return nil, nil
-	case stored.FormatVersion != storeFormatVersion:
-		return nil, fmt.Errorf("%w: format version is %d, expected %d", ErrStorage, stored.FormatVersion, storeFormatVersion)
-	case len(stored.DeviceKeySeed) != ed25519.SeedSize:
-		return nil, fmt.Errorf("%w: device key seed has %d bytes, expected %d", ErrStorage, len(stored.DeviceKeySeed), ed25519.SeedSize)
-	}
-	return stored, nil
-}
-
-func loadDevice(config Config, source store.Store) (*Device, error) {
-	stored, err := readAccount(source)
-	if err != nil {
-		return nil, err
-	} else if len(stored.GetInnerGroup()) == 0 {
-		return nil, ErrNotEnrolled
-	}
-	d := newDevice(config, stored)
-	if err := cmp.Or(d.account.load(source), d.loadGroups(source), d.inbox.load(source)); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrStorage, err)
-	}
-	d.markEnrolled()
-	return d, nil
-}
-
-func (d *Device) markEnrolled() {
-	revocationCount := d.account.stored.RevocationCount
-	d.account.revocationCount.Store(revocationCount)
-	d.refresher.enabledCount.Store(revocationCount)
-	d.isEnrolled.Store(true)
-}
-
-func (a *account) load(source store.Store) (err error) {
-	if a.inner, err = virtualclient.ParseInnerGroup(a.stored.InnerGroup); err != nil {
-		return err
-	}
-	if a.credential, err = credential.Parse(a.stored.Credential); err != nil {
-		return err
-	}
-	loadEpoch := func(_ string, value []byte) error { return a.device.keyring.Load(value) }
-	return cmp.Or(a.trustIssuers(), source.Scan(keyringPrefix, loadEpoch), source.Scan(pendingPrefix, a.loadPending))
-}
-
-func (d *Device) loadGroups(source store.Store) error {
-	scan := func(prefix string, decode func(*groupView, []byte) error) error {
-		return source.Scan(prefix, func(key string, value []byte) error {
-			id, err := ParseGroupID(strings.TrimPrefix(key, prefix))
-			if err != nil {
-				return err
-			}
-			view := &d.getOrAddGroup(id).view
-			err = decode(view, value)
-			view.head, view.isUnverified = max(view.sequence, view.membership.GetSequence()), true
-			return err
-		})
-	}
-	return cmp.Or(
-		scan(progressPrefix, func(view *groupView, value []byte) (err error) {
-			view.progress, err = decodeProgress(value)
-			return err
-		}),
-		scan(membershipPrefix, func(view *groupView, value []byte) error {
-			view.membership = &korvelv1.Membership{}
-			return view.membership.UnmarshalVT(value)
-		}),
-	)
-}
-
-// ID returns the device's identifier.
-func (d *Device) ID() ID { return ID(d.getPublicKey()) }
-
-// User returns the name of the device's account.
-func (d *Device) User() string { return d.config.User }
-
-// PrivateKey returns a copy of the device key, for opening further sessions as this device.
-func (d *Device) PrivateKey() ed25519.PrivateKey { return slices.Clone(d.key) }
-
-func (d *Device) getPublicKey() ed25519.PublicKey { return d.key.Public().(ed25519.PublicKey) }
-
-// Err returns why the device has stopped (ErrClosed, ErrRevoked, ErrDeactivated or ErrStorage), or nil.
-func (d *Device) Err() error {
-	if d.isClosed.Load() {
-		return ErrClosed
-	}
-	return context.Cause(d.ctx)
-}
-
-// stop ends all network activity for good. It does not block.
-func (d *Device) stop(cause error) {
-	d.cancel(cause)
-	if c := d.connection.Load(); c != nil {
-		go c.close(cause)
-	}
-}
-
-// Close stops the device and waits until its state is durable.
-func (d *Device) Close() error {
-	if d.isClosed.Swap(true) {
-		return nil
-	}
-	d.cancel(ErrClosed)
-	d.Disconnect()
-	if d.writer == nil {
-		return nil
-	}
-	d.saveKeyring()
-	return d.writer.close()
-}
-
-func (d *Device) findGroup(id GroupID) *group {
-	d.groupsMutex.RLock()
-	defer d.groupsMutex.RUnlock()
-	return d.groups[id]
-}
-
-func (d *Device) getOrAddGroup(id GroupID) *group {
-	d.groupsMutex.Lock()
-	defer d.groupsMutex.Unlock()
-	if d.groups[id] == nil {
-		d.groups[id] = &group{device: d, id: id}
-	}
-	return d.groups[id]
-}
-
-func (d *Device) getGroups() []*group {
-	d.groupsMutex.RLock()
-	defer d.groupsMutex.RUnlock()
-	return slices.Collect(maps.Values(d.groups))
-}
-
-func (d *Device) scheduleGroups() {
-	for _, g := range d.getGroups() {
-		g.schedule()
-	}
-}
+var (
+	Open                  = deviceengine.Open
+	Enrol                 = deviceengine.Enrol
+	Recover               = deviceengine.Recover
+	BeginLink             = deviceengine.BeginLink
+	NewShared             = deviceengine.NewShared
+	NewGroupID            = deviceengine.NewGroupID
+	ParseGroupID          = deviceengine.ParseGroupID
+	ErrClosed             = deviceengine.ErrClosed
+	ErrOffline            = deviceengine.ErrOffline
+	ErrNotEnrolled        = deviceengine.ErrNotEnrolled
+	ErrAlreadyEnrolled    = deviceengine.ErrAlreadyEnrolled
+	ErrRevoked            = deviceengine.ErrRevoked
+	ErrDeactivated        = deviceengine.ErrDeactivated
+	ErrNotMember          = deviceengine.ErrNotMember
+	ErrAlreadyMember      = deviceengine.ErrAlreadyMember
+	ErrKeyPackageRejected = deviceengine.ErrKeyPackageRejected
+	ErrNoKeyPackage       = deviceengine.ErrNoKeyPackage
+	ErrInvalidArgument    = deviceengine.ErrInvalidArgument
+	ErrUnknownLinkCode    = deviceengine.ErrUnknownLinkCode
+	ErrStorage            = deviceengine.ErrStorage
+)

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -25,7 +25,7 @@ type testService struct {
 	ctx     context.Context
 	cluster *localcluster.Cluster
 	client  *transport.Client
-	groupID device.GroupID
+	groupID deviceengine.GroupID
 }
 
 func startService(t *testing.T) *testService {
@@ -35,7 +35,7 @@ func startService(t *testing.T) *testService {
 	t.Cleanup(func() { requireNoError(t, cluster.Close()) })
 	client := transport.Dial(transport.Config{Addresses: cluster.ClientAddresses(), TLS: cluster.ClientTLSConfig()})
 	t.Cleanup(client.Close)
-	return &testService{t, ctx, cluster, client, device.NewGroupID()}
+	return &testService{t, ctx, cluster, client, deviceengine.NewGroupID()}
 }
 
 // bridge carries the bytes of one of a peer's groups through the public API.

@@ -9,33 +9,33 @@ import (
 	"testing"
 
 	"korvel.example/korvel/credential"
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 )
 
-func (s *testService) buildDeviceConfig(user, name string) device.Config {
+func (s *testService) buildDeviceConfig(user, name string) deviceengine.Config {
 	// A background self-update would take the epoch of a commit that a peer has already merged.
-	return device.Config{User: user, Name: name, Client: s.client, SignIn: s.cluster.SignIn(user), SelfUpdateInterval: -1}
+	return deviceengine.Config{User: user, Name: name, Client: s.client, SignIn: s.cluster.SignIn(user), SelfUpdateInterval: -1}
 }
 
-func (s *testService) closeAtCleanup(d *device.Device) *device.Device {
+func (s *testService) closeAtCleanup(d *deviceengine.Device) *deviceengine.Device {
 	s.t.Cleanup(func() { requireNoError(s.t, d.Close()) })
 	return d
 }
 
-func (s *testService) linkDevice(approver *device.Device, config device.Config) *device.Device {
-	link := requireValue(device.BeginLink(s.ctx, config))
+func (s *testService) linkDevice(approver *deviceengine.Device, config deviceengine.Config) *deviceengine.Device {
+	link := requireValue(deviceengine.BeginLink(s.ctx, config))
 	requireValue(approver.ApproveLink(s.ctx, link.Code()))
 	return s.closeAtCleanup(requireValue(link.Wait(s.ctx)))
 }
 
-func (s *testService) receiveMessage(d *device.Device) string {
+func (s *testService) receiveMessage(d *deviceengine.Device) string {
 	for {
 		event := requireValue(d.Receive(s.ctx))
 		requireNoError(s.t, d.Acknowledge(event))
-		if event.Kind == device.EventMessage {
+		if event.Kind == deviceengine.EventMessage {
 			return string(event.Plaintext)
 		}
-		if event.Kind != device.EventJoined {
+		if event.Kind != deviceengine.EventJoined {
 			s.t.Fatalf("unexpected event %+v", event)
 		}
 	}
@@ -57,7 +57,7 @@ func (b *bridge) checkMembers(expected map[string]uint64) []byte {
 }
 
 // checkEpoch checks that all members agree and can read each other's messages.
-func (s *testService) checkEpoch(kofi *device.Device, revocationCount uint64, bridges []*bridge) {
+func (s *testService) checkEpoch(kofi *deviceengine.Device, revocationCount uint64, bridges []*bridge) {
 	s.t.Helper()
 	checkDelivery := func(sender string) {
 		for _, b := range bridges {
@@ -84,7 +84,7 @@ func (s *testService) checkEpoch(kofi *device.Device, revocationCount uint64, br
 
 func TestOtherImplementationsAreMembers(t *testing.T) {
 	s := startService(t)
-	laptop := s.closeAtCleanup(requireValue(device.Enrol(s.ctx, s.buildDeviceConfig("kofi", "laptop"))))
+	laptop := s.closeAtCleanup(requireValue(deviceengine.Enrol(s.ctx, s.buildDeviceConfig("kofi", "laptop"))))
 	phone := s.linkDevice(laptop, s.buildDeviceConfig("kofi", "phone"))
 	openMLS, tsMLS := s.startBridge("openmls"), s.startBridge("ts-mls")
 	bridges := []*bridge{openMLS, tsMLS}
@@ -119,7 +119,7 @@ func TestOtherImplementationsAreMembers(t *testing.T) {
 		b.submitCommit(payload{})
 		b.checkMembers(map[string]uint64{"openmls": 0, "ts-mls": 0})
 		b.addMember("kofi")
-		for requireValue(phone.Receive(s.ctx)).Kind != device.EventJoined {
+		for requireValue(phone.Receive(s.ctx)).Kind != deviceengine.EventJoined {
 			continue
 		}
 		s.checkEpoch(phone, 1, bridges)

@@ -33,7 +33,7 @@ waiting goroutines whose stacks had grown in the cryptography; stacks were not m
 The last change is kept, although its median is 9% slower, which is within the noise.
 
 A running device, with every group loaded before the report, still peaked at 195 to 365 MB. Once refreshes had no goroutine before
-their turn, a heap profile showed the subtrees that each commit had loaded, and the limit began to work. `device/testdata/refresh.toml`,
+their turn, a heap profile showed the subtrees that each commit had loaded, and the limit began to work. `internal/deviceengine/testdata/refresh.toml`,
 three alternating runs on 8 shared cores:
 
 | `MaxLoadedGroups` | Peak RSS, of which 44 MB is the simulator's executable | Report to done |

@@ -34,7 +34,7 @@ is pushed to every sibling, its author included, and 3.5 MB take 3.5 s at 8 Mbit
 
 ## What made it work
 
-`korvel-sim run device/testdata/refresh.toml`: two siblings, 3,000 groups, 7.8 MB of commits. All processes share 8 cores of a
+`korvel-sim run internal/deviceengine/testdata/refresh.toml`: two siblings, 3,000 groups, 7.8 MB of commits. All processes share 8 cores of a
 busy machine, so the link was cut to 8 Mbit/s to make it the bottleneck. Each row removes one change; three rounds, in turn.
 
 | Version | Report to done | Uploaded by the reporter |

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"korvel.example/korvel/device/internal/backoff"
+	"korvel.example/korvel/internal/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

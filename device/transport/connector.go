@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"korvel.example/korvel/device/internal/backoff"
+	"korvel.example/korvel/internal/backoff"
 )
 
 const (

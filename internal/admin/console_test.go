@@ -14,7 +14,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/signin"
 )
 
@@ -79,7 +79,7 @@ func (b browser) saveScreenshot(name string) {
 func TestConsoleRevokesDeviceInBrowser(t *testing.T) {
 	const user, laptopName = "kofi<b>&co#1", `<img src=x onerror="alert(1)"> laptop`
 	b := openConsole(t)
-	laptop, err := shared.StartDevice(b.ctx, device.Enrol, shared.BuildConfig(user, laptopName))
+	laptop, err := shared.StartDevice(b.ctx, deviceengine.Enrol, shared.BuildConfig(user, laptopName))
 	requireNoError(t, err)
 	phone, err := shared.StartDevice(b.ctx, laptop.LinkSibling, shared.BuildConfig(user, "phone"))
 	requireNoError(t, err)

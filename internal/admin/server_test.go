@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/internal/admin"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/signin"
@@ -107,7 +107,7 @@ func TestListsAreMergedAcrossShards(t *testing.T) {
 	var users []string
 	for index := range 9 {
 		users = append(users, fmt.Sprint("listed-", index))
-		_, err := shared.StartDevice(ctx, device.Enrol, shared.BuildConfig(users[index], "phone"))
+		_, err := shared.StartDevice(ctx, deviceengine.Enrol, shared.BuildConfig(users[index], "phone"))
 		requireNoError(t, err)
 	}
 	found, err := client.FindUsers(ctx, &korvelv1.FindUsersRequest{Prefix: "listed-", Limit: 5})

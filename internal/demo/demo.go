@@ -8,7 +8,7 @@ import (
 	"io"
 	"time"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/sim/stolen"
@@ -31,10 +31,10 @@ type demo struct {
 	laptop, phone, tablet *fixture.Device
 	// colleagues[i % len(colleagues)] is a member of groups[i].
 	colleagues []*fixture.Device
-	groups     []device.GroupID
+	groups     []deviceengine.GroupID
 
-	stolenSecrets  *device.Secrets
-	claimedPackage *device.KeyPackage
+	stolenSecrets  *deviceengine.Secrets
+	claimedPackage *deviceengine.KeyPackage
 	control, probe fixture.Probe
 }
 
@@ -125,11 +125,11 @@ func (d *demo) checkKeyPackage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = d.colleagues[0].Commit(ctx, group, device.Change{Add: []*device.KeyPackage{d.claimedPackage}})
+	_, err = d.colleagues[0].Commit(ctx, group, deviceengine.Change{Add: []*deviceengine.KeyPackage{d.claimedPackage}})
 	if err == nil {
 		return errors.New("a KeyPackage claimed before the revocation was accepted")
 	}
-	if !errors.Is(err, device.ErrKeyPackageRejected) {
+	if !errors.Is(err, deviceengine.ErrKeyPackageRejected) {
 		return err
 	}
 	d.printLine("ok  A KeyPackage claimed before the report is rejected.")

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 )
 
@@ -24,7 +24,7 @@ const (
 )
 
 func (d *demo) createDevices(ctx context.Context) (err error) {
-	if d.laptop, err = d.StartDevice(ctx, device.Enrol, d.BuildConfig(owner, "laptop")); err != nil {
+	if d.laptop, err = d.StartDevice(ctx, deviceengine.Enrol, d.BuildConfig(owner, "laptop")); err != nil {
 		return err
 	}
 	if d.phone, err = d.StartDevice(ctx, d.laptop.LinkSibling, d.BuildConfig(owner, "phone")); err != nil {
@@ -36,13 +36,13 @@ func (d *demo) createDevices(ctx context.Context) (err error) {
 	d.printLine("Kofi has a laptop, a phone and a tablet.")
 	d.colleagues = make([]*fixture.Device, colleagueCount)
 	return fixture.RunParallel(ctx, colleagueCount, func(ctx context.Context, index int) (err error) {
-		d.colleagues[index], err = d.StartDevice(ctx, device.Enrol, d.BuildConfig(fmt.Sprint("colleague", index), "desktop"))
+		d.colleagues[index], err = d.StartDevice(ctx, deviceengine.Enrol, d.BuildConfig(fmt.Sprint("colleague", index), "desktop"))
 		return err
 	})
 }
 
 func (d *demo) createGroups(ctx context.Context) error {
-	d.groups = make([]device.GroupID, d.GroupCount)
+	d.groups = make([]deviceengine.GroupID, d.GroupCount)
 	err := fixture.RunParallel(ctx, d.GroupCount, func(ctx context.Context, index int) (err error) {
 		users := []string{owner}
 		for offset := range rand.IntN(maxExtraMembers + 1) {

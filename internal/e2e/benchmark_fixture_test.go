@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/sim/link"
@@ -46,11 +46,11 @@ func newBenchmarkFixture(b *testing.B, offlineUserCount, keyPackageCount int) *b
 	b.Cleanup(cancel)
 	f := &benchmarkFixture{Fixture: mustGet(fixture.Start(ctx, localcluster.Options{})), ctx: ctx, b: b, offlineUsers: make([]string, offlineUserCount)}
 	b.Cleanup(func() { mustSucceed(f.Close()) })
-	template := device.Config{Client: f.Dial(transport.Config{}), Shared: device.NewShared(1 << 14), KeyPackageCount: -1, SelfUpdateInterval: -1, HandleEvent: func(device.Event) {}}
+	template := deviceengine.Config{Client: f.Dial(transport.Config{}), Shared: deviceengine.NewShared(1 << 14), KeyPackageCount: -1, SelfUpdateInterval: -1, HandleEvent: func(deviceengine.Event) {}}
 	enrolUser := func(user string) *fixture.Device {
 		config := template
 		config.User, config.Name, config.SignIn = user, "phone", f.Cluster.SignIn(user)
-		return mustGet(f.StartDevice(ctx, device.Enrol, config))
+		return mustGet(f.StartDevice(ctx, deviceengine.Enrol, config))
 	}
 	f.organiser = enrolUser("organiser")
 	f.runParallel(offlineUserCount, func(index int) {
@@ -75,8 +75,8 @@ func (f *benchmarkFixture) startMeasuredDevice(start fixture.StartFunc, name str
 		config.Client.Close()
 		config.Client = f.Dial(transport.Config{DialContext: link.New(*roundTrip, 50).DialContext})
 	}
-	config.HandleEvent = func(event device.Event) {
-		if event.Kind == device.EventMessage {
+	config.HandleEvent = func(event deviceengine.Event) {
+		if event.Kind == deviceengine.EventMessage {
 			f.messageCount.Add(1)
 		}
 	}
@@ -84,7 +84,9 @@ func (f *benchmarkFixture) startMeasuredDevice(start fixture.StartFunc, name str
 }
 
 func (f *benchmarkFixture) openMeasuredDevice(name string) *fixture.Device {
-	return f.startMeasuredDevice(func(_ context.Context, config device.Config) (*device.Device, error) { return device.Open(config) }, name)
+	return f.startMeasuredDevice(func(_ context.Context, config deviceengine.Config) (*deviceengine.Device, error) {
+		return deviceengine.Open(config)
+	}, name)
 }
 
 func closeMeasuredDevice(d *fixture.Device) {
@@ -101,7 +103,7 @@ func (f *benchmarkFixture) waitUntil(condition func() bool) {
 
 // sendTraffic sends 400-byte messages, more of them in the first groups, and one commit for every
 // 20. It returns the value of messageCount once one device has delivered them all.
-func (f *benchmarkFixture) sendTraffic(groups []device.GroupID, messageCount int) int64 {
+func (f *benchmarkFixture) sendTraffic(groups []deviceengine.GroupID, messageCount int) int64 {
 	expected := f.messageCount.Load() + int64(messageCount)
 	f.runParallel(messageCount, func(index int) {
 		fraction := float64(index*7919%messageCount) / float64(messageCount)

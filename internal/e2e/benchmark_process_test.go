@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/profile"
 	"korvel.example/korvel/internal/signin"
 )
@@ -23,15 +23,15 @@ const deviceProcessArgument = "revoke-in-device-process"
 
 func init() {
 	if len(os.Args) == 4 && os.Args[1] == deviceProcessArgument {
-		runDeviceProcess(os.Args[2], device.ID(mustGet(hex.DecodeString(os.Args[3]))))
+		runDeviceProcess(os.Args[2], deviceengine.ID(mustGet(hex.DecodeString(os.Args[3]))))
 		os.Exit(0)
 	}
 }
 
 // runDeviceProcess opens the phone, revokes target, and prints the process's Linux status file.
-func runDeviceProcess(clusterDirectory string, target device.ID) {
+func runDeviceProcess(clusterDirectory string, target deviceengine.ID) {
 	ctx, cluster := context.Background(), mustGet(profile.Load(filepath.Join(clusterDirectory, profile.FileName)))
-	phone := mustGet(device.Open(device.Config{
+	phone := mustGet(deviceengine.Open(deviceengine.Config{
 		Client: transport.Dial(transport.Config{Addresses: cluster.Addresses, TLS: mustGet(cluster.LoadTLSConfig())}),
 		Store:  mustGet(store.OpenSQLite(filepath.Join(clusterDirectory, "phone.db"), make([]byte, store.KeyBytes))),
 		SignIn: func(ctx context.Context, nonce string) (string, error) {
@@ -45,9 +45,9 @@ func runDeviceProcess(clusterDirectory string, target device.ID) {
 	fmt.Print(string(status))
 }
 
-func (f *benchmarkFixture) measureColdRevocation(groups []device.GroupID) {
+func (f *benchmarkFixture) measureColdRevocation(groups []deviceengine.GroupID) {
 	f.measureOperation("start_process_and_revoke", func(b *testing.B) {
-		var target device.ID
+		var target deviceengine.ID
 		runUntimed(b, func() {
 			phone := f.openMeasuredDevice("phone")
 			laptop := f.startMeasuredDevice(phone.LinkSibling, rand.Text())

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 )
 
@@ -34,8 +34,8 @@ func parseSizes(list string) (sizes []int) {
 
 // createMixedGroups puts the measured user in groupCount groups: 60% of two members, and the rest
 // log-uniform from 3 to 50.
-func (f *benchmarkFixture) createMixedGroups(groupCount int) []device.GroupID {
-	groups := make([]device.GroupID, groupCount)
+func (f *benchmarkFixture) createMixedGroups(groupCount int) []deviceengine.GroupID {
+	groups := make([]deviceengine.GroupID, groupCount)
 	f.runParallel(groupCount, func(index int) {
 		users := []string{measuredUser}
 		if index%5 >= 3 {
@@ -48,7 +48,7 @@ func (f *benchmarkFixture) createMixedGroups(groupCount int) []device.GroupID {
 	return groups
 }
 
-func (f *benchmarkFixture) waitForGroups(d *fixture.Device, groups []device.GroupID) {
+func (f *benchmarkFixture) waitForGroups(d *fixture.Device, groups []deviceengine.GroupID) {
 	for _, group := range groups {
 		f.waitUntil(func() bool {
 			state, err := d.GetGroup(group)
@@ -61,7 +61,7 @@ func BenchmarkManyGroups(b *testing.B) {
 	for _, groupCount := range parseSizes(*groupCounts) {
 		b.Run(fmt.Sprint(groupCount), func(b *testing.B) {
 			f := newBenchmarkFixture(b, 200, 32)
-			phone := f.startMeasuredDevice(device.Enrol, "phone")
+			phone := f.startMeasuredDevice(deviceengine.Enrol, "phone")
 			groups := f.createMixedGroups(groupCount)
 			mustSucceed(phone.Sync(f.ctx))
 			f.measureReturn(phone, groups)
@@ -74,7 +74,7 @@ func BenchmarkManyGroups(b *testing.B) {
 	}
 }
 
-func (f *benchmarkFixture) measureReturn(phone *fixture.Device, groups []device.GroupID) {
+func (f *benchmarkFixture) measureReturn(phone *fixture.Device, groups []deviceengine.GroupID) {
 	f.measureOperation("sync", func(*testing.B) { mustSucceed(phone.Sync(f.ctx)) })
 	for _, messageCount := range []int{1, 5000, 50000} {
 		f.measureOperation(fmt.Sprintf("reconnect_and_read_%d", messageCount), func(b *testing.B) {
@@ -89,7 +89,7 @@ func (f *benchmarkFixture) measureReturn(phone *fixture.Device, groups []device.
 	}
 }
 
-func (f *benchmarkFixture) measureLink(phone *fixture.Device, groups []device.GroupID) {
+func (f *benchmarkFixture) measureLink(phone *fixture.Device, groups []deviceengine.GroupID) {
 	f.measureOperation("link", func(b *testing.B) {
 		linked := f.startMeasuredDevice(phone.LinkSibling, rand.Text())
 		f.waitForGroups(linked, groups)
@@ -97,7 +97,7 @@ func (f *benchmarkFixture) measureLink(phone *fixture.Device, groups []device.Gr
 	})
 }
 
-func (f *benchmarkFixture) measureStart(groups []device.GroupID) {
+func (f *benchmarkFixture) measureStart(groups []deviceengine.GroupID) {
 	f.measureOperation("open_and_send", func(b *testing.B) {
 		phone := f.openMeasuredDevice("phone")
 		mustGet(phone.Send(f.ctx, groups[len(groups)-1], []byte("ready")))
@@ -105,22 +105,22 @@ func (f *benchmarkFixture) measureStart(groups []device.GroupID) {
 	})
 }
 
-func (f *benchmarkFixture) measureRecovery(groups []device.GroupID) {
+func (f *benchmarkFixture) measureRecovery(groups []deviceengine.GroupID) {
 	f.measureOperation("recover", func(b *testing.B) {
-		recovered := f.startMeasuredDevice(device.Recover, rand.Text())
+		recovered := f.startMeasuredDevice(deviceengine.Recover, rand.Text())
 		for _, listed := range mustGet(recovered.ListDevices(f.ctx)) {
-			if id := device.ID(listed.Key); id != recovered.ID() {
+			if id := deviceengine.ID(listed.Key); id != recovered.ID() {
 				mustGet(recovered.WatchRevocation(f.ctx, id, nil))
 			}
 		}
 		runUntimed(b, func() { closeMeasuredDevice(recovered) })
 	})
 	config := f.BuildConfig(measuredUser, "idle")
-	config.DisableRefresh = true
-	idle := mustGet(f.StartDevice(f.ctx, device.Recover, config))
+	config.Hooks.DisableRefresh = true
+	idle := mustGet(f.StartDevice(f.ctx, deviceengine.Recover, config))
 	devices := mustGet(idle.ListDevices(f.ctx))
 	f.measureOperation("status_all_pending", func(b *testing.B) {
-		if status := mustGet(idle.GetRevocation(f.ctx, device.ID(devices[len(devices)-2].Key))); len(status.Pending) != len(groups) {
+		if status := mustGet(idle.GetRevocation(f.ctx, deviceengine.ID(devices[len(devices)-2].Key))); len(status.Pending) != len(groups) {
 			b.Fatalf("%d groups are pending, expected %d", len(status.Pending), len(groups))
 		}
 	})
@@ -130,7 +130,7 @@ func BenchmarkLargeGroup(b *testing.B) {
 	for _, memberCount := range parseSizes(*memberCounts) {
 		b.Run(fmt.Sprint(memberCount), func(b *testing.B) {
 			f := newBenchmarkFixture(b, memberCount-2, 4)
-			phone := f.startMeasuredDevice(device.Enrol, "phone")
+			phone := f.startMeasuredDevice(deviceengine.Enrol, "phone")
 			defer closeMeasuredDevice(phone)
 			group := mustGet(f.organiser.CreateGroupWith(f.ctx, append(f.offlineUsers, measuredUser)...))
 			mustSucceed(phone.SyncGroup(f.ctx, group))
@@ -138,7 +138,7 @@ func BenchmarkLargeGroup(b *testing.B) {
 			f.measureOperation("send", func(*testing.B) { mustGet(phone.Send(f.ctx, group, make([]byte, 400))) })
 			f.measureOperation("update_blank_tree", func(*testing.B) { mustGet(phone.UpdateLeaf(f.ctx, group)) })
 			f.measureOperation("add_and_join", func(b *testing.B) {
-				var newGroup device.GroupID
+				var newGroup deviceengine.GroupID
 				runUntimed(b, func() { newGroup = mustGet(f.organiser.CreateGroupWith(f.ctx, f.offlineUsers...)) })
 				mustGet(f.organiser.AddMembers(f.ctx, newGroup, measuredUser))
 				mustSucceed(phone.SyncGroup(f.ctx, newGroup))

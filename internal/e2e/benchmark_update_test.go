@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/sim/link"
 )
@@ -18,13 +18,13 @@ import (
 // BenchmarkBusyGroup offers one group 20 leaf updates a second, from devices with -round-trip.
 func BenchmarkBusyGroup(b *testing.B) {
 	const memberCount, onlineCount, updatesPerSecond, updateCount = 300, 100, 20, 400
-	f, shared := newBenchmarkFixture(b, memberCount-onlineCount-1, 4), device.NewShared(1<<16)
+	f, shared := newBenchmarkFixture(b, memberCount-onlineCount-1, 4), deviceengine.NewShared(1<<16)
 	users, members := slices.Clone(f.offlineUsers), make([]*fixture.Device, onlineCount)
 	for index := range members {
 		config := f.BuildConfig(fmt.Sprint("updater", index), "phone")
 		config.Shared, config.Store, config.SelfUpdateInterval = shared, nil, -1
 		config.Client = f.Dial(transport.Config{DialContext: link.New(*roundTrip, 50).DialContext})
-		members[index], users = mustGet(f.StartDevice(f.ctx, device.Enrol, config)), append(users, config.User)
+		members[index], users = mustGet(f.StartDevice(f.ctx, deviceengine.Enrol, config)), append(users, config.User)
 	}
 	group := mustGet(f.organiser.CreateGroupWith(f.ctx, users...))
 	mustSucceed(fixture.RunParallel(f.ctx, onlineCount, func(ctx context.Context, index int) error { return members[index].SyncGroup(ctx, group) }))

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 )
 
@@ -22,7 +22,7 @@ func TestWelcomesAndCommitsSurviveLostConnections(t *testing.T) {
 	receivedCounts := map[string]int{}
 	for receivedCounts[last.Text] < len(s.groups) {
 		event, err := phone.Receive(s.ctx)
-		if s.requireNoError(err); event.Kind == device.EventGap {
+		if s.requireNoError(err); event.Kind == deviceengine.EventGap {
 			t.Fatalf("records were dropped: %+v", event)
 		}
 		receivedCounts[string(event.Plaintext)]++

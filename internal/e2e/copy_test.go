@@ -6,17 +6,17 @@ import (
 	"sync"
 	"testing"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 )
 
 // withGenerationCheck fails the test if the devices that share the option use a generation twice.
 func (s *scenario) withGenerationCheck() option {
 	var used sync.Map
-	return func(config *device.Config) {
-		config.Observe = func(observation device.Observation) {
-			if observation.Kind != device.ObservedGeneration {
+	return func(config *deviceengine.Config) {
+		config.Observe = func(observation deviceengine.Observation) {
+			if observation.Kind != deviceengine.ObservedGeneration {
 				return
 			}
 			key := fmt.Sprintf("%x/%d/%d", observation.EpochID, observation.OperationType, observation.Generation)

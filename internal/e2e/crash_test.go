@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -89,7 +89,7 @@ func (s *scenario) revokeUntilCrash(state store.Store, stepCount int64) bool {
 	injector.remainingSteps.Store(stepCount)
 	client := s.Dial(transport.Config{DialContext: injector.dialContext, Observe: func(transport.Attempt) { injector.countStep() }})
 	defer client.Close()
-	phone := s.openDevice("phone", injector, func(config *device.Config) { config.Client = client })
+	phone := s.openDevice("phone", injector, func(config *deviceengine.Config) { config.Client = client })
 	_, err := phone.Revoke(ctx, s.laptop.ID())
 	if err == nil {
 		_, err = phone.WatchRevocation(ctx, s.laptop.ID(), nil)
@@ -144,7 +144,7 @@ func (s *scenario) verifyCrashRecovery(stepCount int64, hasSuccessor bool) (hasC
 	s.user = s.laptop.User()
 	var survivors []*fixture.Device
 	if hasSuccessor {
-		survivors = append(survivors, s.linkDevice("tablet", func(config *device.Config) { config.TakeoverTimeout = 300 * time.Millisecond }))
+		survivors = append(survivors, s.linkDevice("tablet", func(config *deviceengine.Config) { config.TakeoverTimeout = 300 * time.Millisecond }))
 	}
 	state := s.prepareMixedRefresh()
 	s.stealLaptop()

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/node"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -20,7 +20,7 @@ func (s *scenario) waitForMembership(isMember bool) {
 }
 
 // hasUser reports whether the user has a leaf in the colleague's state of group.
-func (s *scenario) hasUser(group device.GroupID) bool {
+func (s *scenario) hasUser(group deviceengine.GroupID) bool {
 	members, err := s.colleague.ListMembers(group)
 	s.requireNoError(err)
 	return slices.Contains(members, s.user)
@@ -54,7 +54,7 @@ func TestStaleLeafIsEvictedAndUserRejoins(t *testing.T) {
 	s.waitForMembership(true)
 	s.verifyRevocation(phone)
 	_, err := phone.Send(s.ctx, removedFrom, []byte("text"))
-	s.requireErrorIs(err, device.ErrNotMember)
+	s.requireErrorIs(err, deviceengine.ErrNotMember)
 }
 
 func TestDeactivationRemovesUserEverywhere(t *testing.T) {
@@ -69,21 +69,21 @@ func TestDeactivationRemovesUserEverywhere(t *testing.T) {
 		return account.GroupCount == 0
 	})
 	s.waitForMembership(false)
-	_, err := device.Recover(s.ctx, s.BuildConfig(s.user, "replacement"))
-	s.requireErrorIs(err, device.ErrDeactivated)
+	_, err := deviceengine.Recover(s.ctx, s.BuildConfig(s.user, "replacement"))
+	s.requireErrorIs(err, deviceengine.ErrDeactivated)
 }
 
 func TestLeaveAndJoinAgain(t *testing.T) {
 	s := newScenario(t, nil)
 	phone := s.linkDevice("phone")
 	s.createGroups(1)
-	s.waitForEvent(phone, device.EventJoined)
+	s.waitForEvent(phone, deviceengine.EventJoined)
 	s.requireNoError(s.laptop.LeaveGroup(s.ctx, s.groups[0]))
 	s.verifyDelivery(s.colleague)
-	s.waitForEvent(phone, device.EventRemoved)
+	s.waitForEvent(phone, deviceengine.EventRemoved)
 	s.requireSuccess(s.colleague.AddMembers(s.ctx, s.groups[0], s.user))
 	probe := s.verifyDelivery(s.colleague, s.laptop)
-	if event := s.waitForEvent(phone, device.EventMessage); string(event.Plaintext) != probe.Text {
+	if event := s.waitForEvent(phone, deviceengine.EventMessage); string(event.Plaintext) != probe.Text {
 		t.Fatalf("the phone read %q, which was sent while its user was no member", event.Plaintext)
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -16,14 +16,14 @@ import (
 // enrolUserOnEachNode returns one device for each node, which connects to that node only.
 func (s *scenario) enrolUserOnEachNode() (devices []*fixture.Device) {
 	for _, address := range s.Cluster.ClientAddresses() {
-		devices = append(devices, s.enrolUser(address, func(config *device.Config) {
+		devices = append(devices, s.enrolUser(address, func(config *deviceengine.Config) {
 			config.Client = s.Dial(transport.Config{Addresses: []string{address}})
 		}))
 	}
 	return devices
 }
 
-func (s *scenario) claimKeyPackage(claimer *fixture.Device, user string) *device.KeyPackage {
+func (s *scenario) claimKeyPackage(claimer *fixture.Device, user string) *deviceengine.KeyPackage {
 	s.t.Helper()
 	keyPackage, err := claimer.ClaimKeyPackage(s.ctx, user)
 	s.requireNoError(err)
@@ -57,7 +57,7 @@ func TestReplayedUploadRestoresNothing(t *testing.T) {
 	s := newScenario(t, nil)
 	var lastUpload atomic.Pointer[korvelv1.Request]
 	laptop := s.enrolUser("laptop", withoutKeyPackagePool)
-	phone := s.startDevice(laptop.LinkSibling, laptop.User(), "phone", []option{withoutKeyPackagePool, func(config *device.Config) {
+	phone := s.startDevice(laptop.LinkSibling, laptop.User(), "phone", []option{withoutKeyPackagePool, func(config *deviceengine.Config) {
 		config.Client = s.Dial(transport.Config{Observe: func(attempt transport.Attempt) {
 			if len(attempt.Request.GetUploadKeyPackages().GetKeyPackages()) >= 2 {
 				lastUpload.Store(attempt.Request)
@@ -71,7 +71,7 @@ func TestReplayedUploadRestoresNothing(t *testing.T) {
 	replayUpload := func() {
 		_, replayError := session.Call(s.ctx, lastUpload.Load())
 		keyPackage, err := s.colleague.ClaimKeyPackage(s.ctx, phone.User())
-		if !errors.Is(err, device.ErrNoKeyPackage) && (err != nil || !keyPackage.LastResort) {
+		if !errors.Is(err, deviceengine.ErrNoKeyPackage) && (err != nil || !keyPackage.LastResort) {
 			t.Fatalf("after a replay with result %v, a claim returned %+v, %v", replayError, keyPackage, err)
 		}
 	}
@@ -84,7 +84,7 @@ func TestReplayedUploadRestoresNothing(t *testing.T) {
 
 func TestLastResortLeafIsUpdatedEarly(t *testing.T) {
 	s := newScenario(t, nil)
-	s.laptop = s.enrolUser("laptop", withoutKeyPackagePool, func(config *device.Config) { config.SelfUpdateInterval = 0 })
+	s.laptop = s.enrolUser("laptop", withoutKeyPackagePool, func(config *deviceengine.Config) { config.SelfUpdateInterval = 0 })
 	s.laptop.Disconnect()
 	for range 3 {
 		group, err := s.colleague.CreateGroupWith(s.ctx, s.laptop.User())
@@ -106,7 +106,7 @@ func TestKeyPackagesClaimedBeforeTheReport(t *testing.T) {
 	var uses []func() error
 	for index := range useCount {
 		adder := adders[index%len(adders)]
-		change := device.Change{Add: []*device.KeyPackage{s.claimKeyPackage(adder, s.user)}}
+		change := deviceengine.Change{Add: []*deviceengine.KeyPackage{s.claimKeyPackage(adder, s.user)}}
 		group, err := adder.CreateGroup(s.ctx)
 		s.requireNoError(err)
 		uses = append(uses, func() error {
@@ -125,7 +125,7 @@ func TestKeyPackagesClaimedBeforeTheReport(t *testing.T) {
 		racers.Go(func() {
 			if err := use(); err == nil {
 				acceptedCount.Add(1)
-			} else if !errors.Is(err, device.ErrKeyPackageRejected) {
+			} else if !errors.Is(err, deviceengine.ErrKeyPackageRejected) {
 				t.Error(err)
 			}
 		})
@@ -138,7 +138,7 @@ func TestKeyPackagesClaimedBeforeTheReport(t *testing.T) {
 		t.Fatalf("%d groups were pending at the acknowledgement, but %d uses were accepted", pendingCount, acceptedCount.Load())
 	}
 	for _, use := range after {
-		s.requireErrorIs(use(), device.ErrKeyPackageRejected)
+		s.requireErrorIs(use(), deviceengine.ErrKeyPackageRejected)
 	}
 	phone.Connect()
 	s.waitUntil("every accepted group is refreshed", func() bool { return getStatus().RefreshedCount == pendingCount })

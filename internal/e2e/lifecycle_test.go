@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/node"
@@ -27,7 +27,7 @@ func TestRecoveryRejoinsEveryGroup(t *testing.T) {
 	s := newScenario(t, nil)
 	s.createGroups(20)
 	s.stealLaptop()
-	s.verifyRevocation(s.startDevice(device.Recover, s.user, "replacement", nil))
+	s.verifyRevocation(s.startDevice(deviceengine.Recover, s.user, "replacement", nil))
 }
 
 func TestSiblingsSendAndCommitConcurrently(t *testing.T) {
@@ -47,7 +47,7 @@ func TestSiblingsSendAndCommitConcurrently(t *testing.T) {
 	for receiver, expectedCount := range map[*fixture.Device]int{s.colleague: messageCount, s.laptop: messageCount * 2 / 3} {
 		received := map[string]bool{}
 		for range expectedCount {
-			received[string(s.waitForEvent(receiver, device.EventMessage).Plaintext)] = true
+			received[string(s.waitForEvent(receiver, deviceengine.EventMessage).Plaintext)] = true
 		}
 		if len(received) != expectedCount {
 			t.Errorf("%s received %d distinct messages, expected %d", receiver.Config.Name, len(received), expectedCount)
@@ -89,7 +89,7 @@ func TestReturnAfterRetentionReportsGap(t *testing.T) {
 		return response.GetFetch().FirstSequence > missed
 	})
 	s.laptop.Connect()
-	if gap := s.waitForEvent(s.laptop, device.EventGap); gap.Sequence > missed || gap.LastSequence < missed {
+	if gap := s.waitForEvent(s.laptop, deviceengine.EventGap); gap.Sequence > missed || gap.LastSequence < missed {
 		t.Fatalf("gap %+v does not cover sequence %d", gap, missed)
 	}
 	s.verifyDelivery(s.laptop, s.colleague)

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"testing"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/node"
 )
@@ -20,7 +20,7 @@ func TestDebugLogsAreJSONWithoutTokens(t *testing.T) {
 	s := newScenario(t, &localcluster.Options{Configure: func(config *node.Config) { config.LogLevel = slog.LevelDebug }})
 	var tokens sync.Map
 	recordTokens := func(nonceSuffix string) option {
-		return func(config *device.Config) {
+		return func(config *deviceengine.Config) {
 			config.SignIn = func(ctx context.Context, nonce string) (string, error) {
 				token, err := s.Cluster.SignIn(s.user)(ctx, nonce+nonceSuffix)
 				tokens.Store(token, true)
@@ -35,7 +35,7 @@ func TestDebugLogsAreJSONWithoutTokens(t *testing.T) {
 	s.verifyRevocation(phone)
 	config := s.BuildConfig(s.user, "replacement")
 	recordTokens("invalid")(&config)
-	if _, err := device.Recover(s.ctx, config); err == nil {
+	if _, err := deviceengine.Recover(s.ctx, config); err == nil {
 		t.Fatal("a token with an invalid nonce was accepted")
 	}
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 )
@@ -35,7 +35,7 @@ func TestAccountLeaderFailsDuringRevocation(t *testing.T) {
 			tablet.Disconnect()
 			placement, err := s.Cluster.FindAccountShard(s.ctx, s.user)
 			s.requireNoError(err)
-			change := device.Change{Add: []*device.KeyPackage{s.claimKeyPackage(s.colleague, s.user)}}
+			change := deviceengine.Change{Add: []*deviceengine.KeyPackage{s.claimKeyPackage(s.colleague, s.user)}}
 			s.requireNoError(placement.Leader.SaveDisk())
 			s.stealLaptop()
 			s.revokeUntilProgress(phone, 1)
@@ -55,7 +55,7 @@ func TestAccountLeaderFailsDuringRevocation(t *testing.T) {
 			group, err := s.colleague.CreateGroup(s.ctx)
 			s.requireNoError(err)
 			_, err = s.colleague.Commit(s.ctx, group, change)
-			s.requireErrorIs(err, device.ErrKeyPackageRejected)
+			s.requireErrorIs(err, deviceengine.ErrKeyPackageRejected)
 		})
 	}
 }

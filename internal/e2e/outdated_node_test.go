@@ -4,15 +4,15 @@ import (
 	"fmt"
 	"testing"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/localcluster"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // withNode connects a device to n only, and passes its attempts to observe, which may be nil.
 func (s *scenario) withNode(n *localcluster.Node, observe func(transport.Attempt)) option {
-	return func(config *device.Config) {
+	return func(config *deviceengine.Config) {
 		config.Client = s.Dial(transport.Config{Addresses: []string{n.ClientAddress}, Observe: observe})
 	}
 }
@@ -40,7 +40,7 @@ func TestOutdatedNodeRejectsVoidKeyPackage(t *testing.T) {
 					}
 				}
 			}))
-			change := device.Change{Add: []*device.KeyPackage{s.claimKeyPackage(adder, s.user)}}
+			change := deviceengine.Change{Add: []*deviceengine.KeyPackage{s.claimKeyPackage(adder, s.user)}}
 			group, err := adder.CreateGroup(s.ctx)
 			s.requireNoError(err)
 
@@ -61,7 +61,7 @@ func TestOutdatedNodeRejectsVoidKeyPackage(t *testing.T) {
 				}
 			}
 			s.Cluster.Heal()
-			s.requireErrorIs(<-result, device.ErrKeyPackageRejected)
+			s.requireErrorIs(<-result, deviceengine.ErrKeyPackageRejected)
 		})
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -27,7 +27,7 @@ type lifecycle struct {
 	random   *rand.Rand
 	siblings []*trackedSibling
 	// messages holds the colleague's messages that were sent while the user was a member.
-	messages      []device.Event
+	messages      []deviceengine.Event
 	statusReaders []func() *korvelv1.RevocationStatus
 }
 
@@ -77,18 +77,18 @@ func TestRandomDeviceLifecycles(t *testing.T) {
 // checkOutcome accepts the refusals that a concurrent eviction, rejoin or revocation can cause.
 func (l *lifecycle) checkOutcome(_ any, err error) {
 	l.t.Helper()
-	refusals := []error{device.ErrNotMember, device.ErrAlreadyMember, device.ErrNoKeyPackage, device.ErrKeyPackageRejected}
+	refusals := []error{deviceengine.ErrNotMember, deviceengine.ErrAlreadyMember, deviceengine.ErrNoKeyPackage, deviceengine.ErrKeyPackageRejected}
 	if !slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) }) {
 		l.requireNoError(err)
 	}
 }
 
-func (l *lifecycle) selectGroup() device.GroupID { return l.groups[l.random.IntN(len(l.groups))] }
+func (l *lifecycle) selectGroup() deviceengine.GroupID { return l.groups[l.random.IntN(len(l.groups))] }
 
 // selectSibling connects and returns a random sibling. A user who has none recovers the account.
 func (l *lifecycle) selectSibling() *trackedSibling {
 	if len(l.siblings) == 0 {
-		l.addSibling(device.Recover)
+		l.addSibling(deviceengine.Recover)
 	}
 	selected := l.siblings[l.random.IntN(len(l.siblings))]
 	selected.Connect()
@@ -180,7 +180,7 @@ func (l *lifecycle) sendMessages() {
 		l.requireNoError(errors.Join(err, l.colleague.SyncGroup(l.ctx, group)))
 		isMember := l.hasUser(group)
 		if state, err := l.colleague.GetGroup(group); err == nil && isMember && state.Epoch == position.Epoch {
-			l.messages = append(l.messages, device.Event{Group: group, Sequence: position.Sequence})
+			l.messages = append(l.messages, deviceengine.Event{Group: group, Sequence: position.Sequence})
 		}
 	}
 }
@@ -212,14 +212,14 @@ func (l *lifecycle) verifyPromises() {
 func (l *lifecycle) verifyInbox(sibling *trackedSibling) {
 	cancelled, cancel := context.WithCancel(l.ctx)
 	cancel()
-	var events []device.Event
+	var events []deviceengine.Event
 	for event, err := sibling.Receive(cancelled); err == nil; event, err = sibling.Receive(cancelled) {
 		events = append(events, event)
 	}
 	for _, message := range l.messages[sibling.firstMessageIndex:] {
-		matches := slices.DeleteFunc(slices.Clone(events), func(event device.Event) bool {
-			isDelivery := event.Kind == device.EventMessage && event.Sequence == message.Sequence
-			isGap := event.Kind == device.EventGap && event.Sequence <= message.Sequence && message.Sequence <= event.LastSequence
+		matches := slices.DeleteFunc(slices.Clone(events), func(event deviceengine.Event) bool {
+			isDelivery := event.Kind == deviceengine.EventMessage && event.Sequence == message.Sequence
+			isGap := event.Kind == deviceengine.EventGap && event.Sequence <= message.Sequence && message.Sequence <= event.LastSequence
 			return event.Group != message.Group || !isDelivery && !isGap
 		})
 		if len(matches) != 1 {

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -103,7 +103,7 @@ func TestOverlappingRevocations(t *testing.T) {
 			t.Fatalf("group state is %+v, %v, expected revocation count 2", state, err)
 		}
 	}
-	s.requireErrorIs(phone.Sync(s.ctx), device.ErrRevoked)
+	s.requireErrorIs(phone.Sync(s.ctx), deviceengine.ErrRevoked)
 }
 
 func TestBusyGroupCannotStarveRefresh(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 )
@@ -24,13 +24,13 @@ func selectSize(fullSize, reducedSize int) int {
 // and one cache.
 func (s *scenario) enrolUsers(count int) (devices []*fixture.Device, users []string) {
 	template := s.BuildConfig("", "laptop")
-	template.Store, template.Shared, template.KeyPackageCount = nil, device.NewShared(1<<14), -1
+	template.Store, template.Shared, template.KeyPackageCount = nil, deviceengine.NewShared(1<<14), -1
 	devices, users = make([]*fixture.Device, count), make([]string, count)
 	s.requireNoError(fixture.RunParallel(s.ctx, count, func(ctx context.Context, index int) (err error) {
 		config := template
 		users[index] = rand.Text()
 		config.User, config.SignIn = users[index], s.Cluster.SignIn(users[index])
-		devices[index], err = s.StartDevice(ctx, device.Enrol, config)
+		devices[index], err = s.StartDevice(ctx, deviceengine.Enrol, config)
 		return err
 	}))
 	return devices, users
@@ -128,9 +128,9 @@ func TestWeekStaleSiblingRacesCurrentSibling(t *testing.T) {
 	s.revokeConcurrently(tablet, phone)
 	for remainingCount := missedCount + len(s.control.Groups); remainingCount > 0; {
 		switch event, err := tablet.Receive(s.ctx); {
-		case err != nil || event.Kind == device.EventGap:
+		case err != nil || event.Kind == deviceengine.EventGap:
 			t.Fatalf("event is %+v, %v, expected %d more messages", event, err, remainingCount)
-		case event.Kind == device.EventMessage:
+		case event.Kind == deviceengine.EventMessage:
 			remainingCount--
 		}
 	}

@@ -15,9 +15,9 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/signin"
@@ -52,14 +52,14 @@ type scenario struct {
 	ctx               context.Context
 	user              string
 	laptop, colleague *fixture.Device
-	groups            []device.GroupID
+	groups            []deviceengine.GroupID
 
-	secrets *device.Secrets
+	secrets *deviceengine.Secrets
 	thief   *stolen.Device
 	control fixture.Probe
 }
 
-type option func(*device.Config)
+type option func(*deviceengine.Config)
 
 // newScenario runs on sharedCluster, or on its own cluster if options is not nil.
 func newScenario(t *testing.T, options *localcluster.Options) *scenario {
@@ -122,7 +122,7 @@ func (s *scenario) startDevice(start fixture.StartFunc, user, name string, optio
 
 func (s *scenario) enrolUser(deviceName string, options ...option) *fixture.Device {
 	s.t.Helper()
-	return s.startDevice(device.Enrol, rand.Text(), deviceName, options)
+	return s.startDevice(deviceengine.Enrol, rand.Text(), deviceName, options)
 }
 
 func (s *scenario) linkDevice(name string, options ...option) *fixture.Device {
@@ -132,9 +132,9 @@ func (s *scenario) linkDevice(name string, options ...option) *fixture.Device {
 
 func (s *scenario) openDevice(name string, state store.Store, options ...option) *fixture.Device {
 	s.t.Helper()
-	return s.startDevice(func(_ context.Context, config device.Config) (*device.Device, error) {
-		return device.Open(config)
-	}, s.user, name, append(options, func(config *device.Config) { config.Store = state }))
+	return s.startDevice(func(_ context.Context, config deviceengine.Config) (*deviceengine.Device, error) {
+		return deviceengine.Open(config)
+	}, s.user, name, append(options, func(config *deviceengine.Config) { config.Store = state }))
 }
 
 // closeWhenCurrent closes d once it has applied every group's log.
@@ -153,16 +153,16 @@ func (s *scenario) copyStore(source *fixture.Device) store.Store {
 }
 
 func (s *scenario) withLink(roundTrip time.Duration, mbitPerSecond float64) option {
-	return func(config *device.Config) {
+	return func(config *deviceengine.Config) {
 		config.Client = s.Dial(transport.Config{DialContext: link.New(roundTrip, mbitPerSecond).DialContext})
 	}
 }
 
-func withoutKeyPackagePool(config *device.Config) { config.KeyPackageCount = -1 }
+func withoutKeyPackagePool(config *deviceengine.Config) { config.KeyPackageCount = -1 }
 
 func (s *scenario) createGroups(count int, otherUsers ...string) {
 	s.t.Helper()
-	s.groups = make([]device.GroupID, count)
+	s.groups = make([]deviceengine.GroupID, count)
 	s.requireNoError(fixture.RunParallel(s.ctx, count, func(ctx context.Context, index int) (err error) {
 		s.groups[index], err = s.colleague.CreateGroupWith(ctx, append([]string{s.user}, otherUsers...)...)
 		if err != nil {
@@ -200,7 +200,7 @@ func (s *scenario) verifyDelivery(sender *fixture.Device, receivers ...*fixture.
 	return probe
 }
 
-func (s *scenario) waitForEvent(receiver *fixture.Device, kind device.EventKind) device.Event {
+func (s *scenario) waitForEvent(receiver *fixture.Device, kind deviceengine.EventKind) deviceengine.Event {
 	s.t.Helper()
 	for {
 		event, err := receiver.Receive(s.ctx)
@@ -217,7 +217,7 @@ func (s *scenario) stealLaptop() {
 	s.requireNoError(err)
 	config := stolen.Config{Seed: 1}
 	for _, entry := range devices {
-		if device.ID(entry.Key) != s.laptop.ID() {
+		if deviceengine.ID(entry.Key) != s.laptop.ID() {
 			config.SiblingKeys = append(config.SiblingKeys, entry.Key)
 		}
 	}

@@ -16,8 +16,8 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/pki"
@@ -48,13 +48,13 @@ func enrolUser(ctx context.Context, t *testing.T, f *fixture.Fixture, user strin
 	t.Helper()
 	config := f.BuildConfig(user, "phone")
 	config.Client = f.Dial(transport.Config{UseGRPC: user == "receiver"})
-	enrolled, err := f.StartDevice(ctx, device.Enrol, config)
+	enrolled, err := f.StartDevice(ctx, deviceengine.Enrol, config)
 	requireNoError(t, err)
 	return enrolled
 }
 
 // exchangeMessagesDuring checks that no call fails during operate, and that each message arrives once.
-func exchangeMessagesDuring(ctx context.Context, t *testing.T, f *fixture.Fixture, operate func(*fixture.Device, device.GroupID)) {
+func exchangeMessagesDuring(ctx context.Context, t *testing.T, f *fixture.Fixture, operate func(*fixture.Device, deviceengine.GroupID)) {
 	sender, receiver := enrolUser(ctx, t, f, "sender"), enrolUser(ctx, t, f, "receiver")
 	group, err := sender.CreateGroupWith(ctx, "receiver")
 	requireNoError(t, err)
@@ -73,9 +73,9 @@ func exchangeMessagesDuring(ctx context.Context, t *testing.T, f *fixture.Fixtur
 	requireNoError(t, exchangeMessage(ctx, sender, receiver, group, "last"))
 }
 
-func exchangeMessage(ctx context.Context, sender, receiver *fixture.Device, group device.GroupID, text string) error {
+func exchangeMessage(ctx context.Context, sender, receiver *fixture.Device, group deviceengine.GroupID, text string) error {
 	_, err := sender.Send(ctx, group, []byte(text))
-	var event device.Event
+	var event deviceengine.Event
 	for err == nil && event.Plaintext == nil {
 		event, err = receiver.Receive(ctx)
 	}
@@ -95,7 +95,7 @@ func restartEachNode(ctx context.Context, t *testing.T, cluster *localcluster.Cl
 
 func TestRollingRestartFailsNoCall(t *testing.T) {
 	ctx, f := startFixture(t, localcluster.Options{GatewayCount: 1})
-	exchangeMessagesDuring(ctx, t, f, func(*fixture.Device, device.GroupID) { restartEachNode(ctx, t, f.Cluster) })
+	exchangeMessagesDuring(ctx, t, f, func(*fixture.Device, deviceengine.GroupID) { restartEachNode(ctx, t, f.Cluster) })
 }
 
 func waitForLogCount(ctx context.Context, t *testing.T, n *localcluster.Node, text string, count int) {
@@ -112,7 +112,7 @@ func waitForLogCount(ctx context.Context, t *testing.T, n *localcluster.Node, te
 
 func TestRotationFailsNoCall(t *testing.T) {
 	ctx, f := startFixture(t, localcluster.Options{})
-	exchangeMessagesDuring(ctx, t, f, func(sender *fixture.Device, group device.GroupID) {
+	exchangeMessagesDuring(ctx, t, f, func(sender *fixture.Device, group deviceengine.GroupID) {
 		secrets := f.Cluster.SecretsDirectory()
 		requireNoError(t, secrets.RotateAuthority())
 		requireNoError(t, secrets.RotateIssuer())
@@ -134,7 +134,7 @@ func TestRotationFailsNoCall(t *testing.T) {
 
 func TestReloadRefusesKeysOfAnotherCluster(t *testing.T) {
 	ctx, f := startFixture(t, localcluster.Options{NodeCount: 1})
-	exchangeMessagesDuring(ctx, t, f, func(sender *fixture.Device, group device.GroupID) {
+	exchangeMessagesDuring(ctx, t, f, func(sender *fixture.Device, group deviceengine.GroupID) {
 		n := f.Cluster.Nodes()[0]
 		requireNoError(t, pki.GenerateServiceKeys().Save(filepath.Join(string(f.Cluster.SecretsDirectory()), pki.ServiceKeysFile)))
 		requireNoError(t, n.ReloadSecrets())

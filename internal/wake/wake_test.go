@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/node"
@@ -108,7 +108,7 @@ func (h *hookTest) waitForWake(user, reason string) (found wake.Wake, skipped []
 func (h *hookTest) enrolWithSleepingPhone(user string) (laptop, phone *fixture.Device) {
 	laptopConfig, phoneConfig := h.BuildConfig(user, "laptop"), h.BuildConfig(user, "phone")
 	laptopConfig.KeyPackageCount, phoneConfig.KeyPackageCount = 4, 4
-	laptop = requireValue(h.StartDevice(h.ctx, device.Enrol, laptopConfig))
+	laptop = requireValue(h.StartDevice(h.ctx, deviceengine.Enrol, laptopConfig))
 	phone = requireValue(h.StartDevice(h.ctx, laptop.LinkSibling, phoneConfig))
 	phone.Disconnect()
 	return laptop, phone

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -85,5 +85,5 @@ func TestOpenJoinsOfKeyPackage(t *testing.T) {
 	}
 	l.requireNoError(member.SyncGroup(l.ctx, l.group))
 	l.requireNoError(l.device.SyncGroup(l.ctx, l.group))
-	l.requireNoError(member.ReceiveProbe(l.ctx, requireValue(fixture.SendProbe(l.ctx, []device.GroupID{l.group}, l.device))))
+	l.requireNoError(member.ReceiveProbe(l.ctx, requireValue(fixture.SendProbe(l.ctx, []deviceengine.GroupID{l.group}, l.device))))
 }

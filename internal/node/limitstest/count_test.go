@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
@@ -23,7 +23,7 @@ func TestSubscriptionsOfSession(t *testing.T) {
 	l := startLimitTest(t)
 	subscribe := &korvelv1.SubscribeRequest{}
 	for range 10_000 {
-		id := device.NewGroupID()
+		id := deviceengine.NewGroupID()
 		subscribe.Groups = append(subscribe.Groups, &korvelv1.GroupCursor{GroupId: id[:]})
 	}
 	// Subscriptions to unknown groups count only while they are queued, as does the session's budget.
@@ -45,7 +45,7 @@ func TestDevicesOfUser(t *testing.T) {
 	for index := 1; index < korvelv1.MaxDevices; index++ {
 		requireValue(l.StartDevice(l.ctx, l.device.LinkSibling, l.BuildConfig(heavyUser, fmt.Sprint(index))))
 	}
-	_, err := device.BeginLink(l.ctx, l.BuildConfig(heavyUser, "excess"))
+	_, err := deviceengine.BeginLink(l.ctx, l.BuildConfig(heavyUser, "excess"))
 	l.checkRefusal(err, korvelv1.Error_TOO_LARGE, "32")
 }
 
@@ -58,7 +58,7 @@ func TestKeyPackagePoolAndClaimRate(t *testing.T) {
 
 	s := l.dialSessions(1)[0]
 	buildClaim := func(int) *korvelv1.Request {
-		id := device.NewGroupID()
+		id := deviceengine.NewGroupID()
 		return wrapBody(&korvelv1.ClaimKeyPackageRequest{User: heavyUser, ClaimId: id[:]})
 	}
 	l.requireNoError(s.callInBatches(claimBurst, buildClaim))
@@ -96,7 +96,7 @@ func TestReadableMemberships(t *testing.T) {
 	member := l.enrolUser("member")
 	session := l.OpenSession("member", requireValue(member.ExportSecrets()).DeviceKey)
 	l.requireNoError(member.Close())
-	var joins []device.Position
+	var joins []deviceengine.Position
 	for range 9 {
 		joins = append(joins, requireValue(l.device.AddMembers(l.ctx, l.group, "member")))
 		requireValue(l.device.RemoveMembers(l.ctx, l.group, "member"))
@@ -132,7 +132,7 @@ func TestGroupsOfUser(t *testing.T) {
 	var groupCount atomic.Int64
 	l.runConcurrently(groupLimit+100, func(int) error {
 		_, err := creator.CreateGroup(l.ctx)
-		if errors.Is(err, device.ErrInvalidArgument) {
+		if errors.Is(err, deviceengine.ErrInvalidArgument) {
 			l.checkRefusal(err, korvelv1.Error_TOO_LARGE, fmt.Sprint(groupLimit))
 			return nil
 		}

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/gateway"
 	"korvel.example/korvel/internal/localcluster"
@@ -54,7 +54,7 @@ type limitTest struct {
 	node    *localcluster.Node
 	device  *fixture.Device
 	key     ed25519.PrivateKey
-	group   device.GroupID
+	group   deviceengine.GroupID
 	session *transport.Session
 }
 
@@ -99,8 +99,8 @@ func startLargeTest(t *testing.T, adjustments ...func(*gateway.Limits)) *limitTe
 }
 
 // enrolWithoutStore returns a device that shares the connection of heavyUser.
-func (l *limitTest) enrolWithoutStore(user string) (*device.Device, error) {
-	return device.Enrol(l.ctx, device.Config{User: user, Client: l.device.Config.Client, SignIn: l.Cluster.SignIn(user), KeyPackageCount: 1, SelfUpdateInterval: -1})
+func (l *limitTest) enrolWithoutStore(user string) (*deviceengine.Device, error) {
+	return deviceengine.Enrol(l.ctx, deviceengine.Config{User: user, Client: l.device.Config.Client, SignIn: l.Cluster.SignIn(user), KeyPackageCount: 1, SelfUpdateInterval: -1})
 }
 
 // selectNode caps the memory of n and makes it the target of new sockets.
@@ -122,7 +122,7 @@ func (l *limitTest) requireNoError(err error) {
 }
 
 func (l *limitTest) enrolUser(user string) *fixture.Device {
-	return requireValue(l.StartDevice(l.ctx, device.Enrol, l.BuildConfig(user, "phone")))
+	return requireValue(l.StartDevice(l.ctx, deviceengine.Enrol, l.BuildConfig(user, "phone")))
 }
 
 // startOtherUsers has two users exchange messages until the test ends, and once afterwards.
@@ -134,7 +134,7 @@ func (l *limitTest) startOtherUsers() {
 		for isRunning := true; err == nil && isRunning; {
 			isRunning = shard.SleepContext(l.Context(), 10*time.Millisecond)
 			var probe fixture.Probe
-			if probe, err = fixture.SendProbe(l.ctx, []device.GroupID{group}, sender); err == nil {
+			if probe, err = fixture.SendProbe(l.ctx, []deviceengine.GroupID{group}, sender); err == nil {
 				err = receiver.ReceiveProbe(l.ctx, probe)
 			}
 		}

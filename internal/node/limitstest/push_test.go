@@ -6,17 +6,17 @@ import (
 	"math"
 	"testing"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-func buildSubscription(group device.GroupID, cursor uint64) *korvelv1.Request {
+func buildSubscription(group deviceengine.GroupID, cursor uint64) *korvelv1.Request {
 	return wrapBody(&korvelv1.SubscribeRequest{Groups: []*korvelv1.GroupCursor{{GroupId: group[:], Sequence: cursor}}, MaxRecordBytes: math.MaxUint32})
 }
 
 // createBusyGroup returns a group whose messageCount messages of 50 KiB were pushed to subscriber and l.session.
-func (l *limitTest) createBusyGroup(subscriber *transport.Session, messageCount int) device.GroupID {
+func (l *limitTest) createBusyGroup(subscriber *transport.Session, messageCount int) deviceengine.GroupID {
 	group := requireValue(l.device.CreateGroup(l.ctx))
 	requireValue(l.session.Call(l.ctx, buildSubscription(group, 1)))
 	requireValue(subscriber.Call(l.ctx, buildSubscription(group, 1)))
@@ -27,7 +27,7 @@ func (l *limitTest) createBusyGroup(subscriber *transport.Session, messageCount 
 }
 
 // checkRecentPush checks whether a new subscriber at cursor is pushed records or only a notification.
-func (l *limitTest) checkRecentPush(group device.GroupID, cursor uint64, expectsRecords bool) {
+func (l *limitTest) checkRecentPush(group deviceengine.GroupID, cursor uint64, expectsRecords bool) {
 	l.Helper()
 	s := l.dialSessions(1)[0]
 	s.writeRepeated(buildSubscription(group, cursor), 1)

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/gateway"
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouptest"
@@ -104,7 +104,7 @@ func TestFieldSizes(t *testing.T) {
 		body.ProtoReflect().SetUnknown(buildPadding(1 << 10))
 		l.checkRefusal(l.callService(wrapBody(body)), korvelv1.Error_TOO_LARGE, "the limit is 1024")
 	}
-	_, err := device.Enrol(l.ctx, l.BuildConfig("named", strings.Repeat("x", 256)))
+	_, err := deviceengine.Enrol(l.ctx, l.BuildConfig("named", strings.Repeat("x", 256)))
 	l.checkRefusal(err, korvelv1.Error_TOO_LARGE, "device_name")
 	l.checkRefusal(requireValue(l.dialSocket()).openSession(0, strings.Repeat("x", 256), l.key), korvelv1.Error_INVALID_ARGUMENT, "255")
 	signIn := &korvelv1.SignIn{IdToken: strings.Repeat("x", 16<<10+1), Salt: make([]byte, 16)}
@@ -162,7 +162,7 @@ func TestCommitContents(t *testing.T) {
 func TestFetchSize(t *testing.T) {
 	l := startLimitTest(t)
 	for range 20 {
-		requireValue(l.device.Send(l.ctx, l.group, make([]byte, device.MaxPlaintextBytes)))
+		requireValue(l.device.Send(l.ctx, l.group, make([]byte, deviceengine.MaxPlaintextBytes)))
 	}
 	for maxBytes, limit := range map[uint32]int{0: 1 << 20, 1 << 31: 4 << 20} {
 		request := &korvelv1.Request{GroupId: l.group[:], Body: &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{MaxBytes: maxBytes}}}

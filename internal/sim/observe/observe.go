@@ -9,8 +9,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -30,11 +30,11 @@ type Sink interface {
 	RecordEvent(Event)
 }
 
-// Event is a device.Event without its plaintext.
+// Event is a deviceengine.Event without its plaintext.
 type Event struct {
-	Kind                          device.EventKind
+	Kind                          deviceengine.EventKind
 	Group, Sequence, LastSequence uint64
-	// Sender is set with device.EventMalformedCommit.
+	// Sender is set with deviceengine.EventMalformedCommit.
 	Sender string
 	// ScheduledTime is zero for a message that is not measured.
 	ScheduledTime int64
@@ -65,7 +65,7 @@ func ParseScheduledTime(plaintext []byte) int64 {
 }
 
 // BuildMessageView returns the view of a message that sender sent or that a device received.
-func BuildMessageView(group device.GroupID, sequence uint64, sender string, plaintext []byte) history.View {
+func BuildMessageView(group deviceengine.GroupID, sequence uint64, sender string, plaintext []byte) history.View {
 	return history.View{
 		Group: GetGroupKey(group[:]), Sequence: sequence, Kind: korvelv1.Record_MESSAGE,
 		Digest: xxhash.Sum64String(sender) ^ history.ComputeDigest(plaintext), IsShort: len(plaintext) < headerBytes,
@@ -73,27 +73,27 @@ func BuildMessageView(group device.GroupID, sequence uint64, sender string, plai
 }
 
 // AttachSink sets the callbacks of config so that the device's events reach sink.
-func AttachSink(config *device.Config, sink Sink) {
+func AttachSink(config *deviceengine.Config, sink Sink) {
 	config.DeliverOwnMessages = true
-	config.HandleEvent = func(e device.Event) {
+	config.HandleEvent = func(e deviceengine.Event) {
 		event := Event{Kind: e.Kind, Group: GetGroupKey(e.Group[:]), Sequence: e.Sequence, LastSequence: e.LastSequence}
 		switch e.Kind {
-		case device.EventMalformedCommit:
+		case deviceengine.EventMalformedCommit:
 			event.Sender = e.Sender
-		case device.EventMessage:
+		case deviceengine.EventMessage:
 			sink.RecordView(BuildMessageView(e.Group, e.Sequence, e.Sender, e.Plaintext))
 			event.ScheduledTime = ParseScheduledTime(e.Plaintext)
 		}
 		sink.RecordEvent(event)
 	}
-	config.Observe = func(o device.Observation) {
+	config.Observe = func(o deviceengine.Observation) {
 		switch o.Kind {
-		case device.ObservedCommit:
+		case deviceengine.ObservedCommit:
 			sink.RecordView(history.View{
 				Group: GetGroupKey(o.Group[:]), Sequence: o.Sequence, Kind: korvelv1.Record_COMMIT,
 				Digest: history.ComputeDigest(o.Commit), Epoch: o.Epoch + 1, Authenticator: history.ComputeDigest(o.EpochAuthenticator),
 			})
-		case device.ObservedGeneration:
+		case deviceengine.ObservedGeneration:
 			sink.RecordGenerations(&history.Generations{Ratchet: computeRatchet(o.EpochID, uint32(o.OperationType)), First: o.Generation, Count: 1, Used: true})
 		}
 	}

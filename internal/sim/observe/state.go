@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/history"
 )
 
@@ -12,7 +12,7 @@ import (
 type GroupState struct{ Group, Sequence, Epoch, Authenticator uint64 }
 
 // ListGroupStates returns the local state of each group of d.
-func ListGroupStates(d *device.Device) (states []GroupState) {
+func ListGroupStates(d *deviceengine.Device) (states []GroupState) {
 	for _, id := range d.ListGroups() {
 		if state, err := d.GetGroup(id); err == nil {
 			states = append(states, GroupState{GetGroupKey(id[:]), state.Sequence, state.Epoch, history.ComputeDigest(state.EpochAuthenticator)})
@@ -22,16 +22,16 @@ func ListGroupStates(d *device.Device) (states []GroupState) {
 }
 
 // NeedsResync reports whether d has postponed a resync of group.
-func NeedsResync(d *device.Device, group device.GroupID) bool {
+func NeedsResync(d *deviceengine.Device, group deviceengine.GroupID) bool {
 	state, err := d.GetGroup(group)
 	return err == nil && state.NeedsResync
 }
 
 // FinishResync performs a resync that d has postponed, as the use of group would.
-func FinishResync(ctx context.Context, d *device.Device, group device.GroupID) error {
-	for _, runStep := range []func(context.Context, device.GroupID) error{d.SyncGroup, d.ResyncGroup} {
+func FinishResync(ctx context.Context, d *deviceengine.Device, group deviceengine.GroupID) error {
+	for _, runStep := range []func(context.Context, deviceengine.GroupID) error{d.SyncGroup, d.ResyncGroup} {
 		if NeedsResync(d, group) {
-			if err := runStep(ctx, group); err != nil && !errors.Is(err, device.ErrNotMember) {
+			if err := runStep(ctx, group); err != nil && !errors.Is(err, deviceengine.ErrNotMember) {
 				return err
 			}
 		}

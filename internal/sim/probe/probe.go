@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/profile"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
@@ -45,8 +45,8 @@ type Result struct {
 // prober has one device for each user, each with its own connection.
 type prober struct {
 	Config
-	devices []*device.Device
-	groups  []device.GroupID
+	devices []*deviceengine.Device
+	groups  []deviceengine.GroupID
 	// deliveries maps the scheduled time of each message in flight to the channel for its arrival time.
 	deliveries   sync.Map
 	failureCount atomic.Int64
@@ -70,11 +70,11 @@ func newProber(ctx context.Context, config Config) (*prober, error) {
 	}
 	p := &prober{
 		Config: config, seconds: history.NewSeconds(config.Duration),
-		devices: make([]*device.Device, max(config.GroupCount/groupsPerUser, 2)), groups: make([]device.GroupID, config.GroupCount),
+		devices: make([]*deviceengine.Device, max(config.GroupCount/groupsPerUser, 2)), groups: make([]deviceengine.GroupID, config.GroupCount),
 	}
 	err = runParallel(len(p.devices), func(index int) (err error) {
 		user := "probe-" + rand.Text()
-		p.devices[index], err = device.Enrol(ctx, device.Config{
+		p.devices[index], err = deviceengine.Enrol(ctx, deviceengine.Config{
 			User: user, Name: "probe", SignIn: sibling.BuildSignIn(config.Profile, user), HandleEvent: p.handleEvent,
 			Client:          transport.Dial(transport.Config{Addresses: config.Profile.Addresses, TLS: tlsConfig}),
 			KeyPackageCount: groupsPerUser, SelfUpdateInterval: -1,
@@ -98,7 +98,7 @@ func (p *prober) createGroup(ctx context.Context, index int) (err error) {
 	return receiver.SyncGroup(ctx, p.groups[index])
 }
 
-func (p *prober) handleEvent(event device.Event) {
+func (p *prober) handleEvent(event deviceengine.Event) {
 	if arrival, isInFlight := p.deliveries.LoadAndDelete(observe.ParseScheduledTime(event.Plaintext)); isInFlight {
 		arrival.(chan time.Time) <- time.Now()
 	}

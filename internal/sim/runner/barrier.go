@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/sibling"
 )
 
@@ -21,8 +21,8 @@ const (
 // each worker sends its index and arrival time, so workers need no channel of their own. A nil barrier
 // belongs to a single worker.
 type barrier struct {
-	device *device.Device
-	group  device.GroupID
+	device *deviceengine.Device
+	group  deviceengine.GroupID
 	// round is the number of barriers that this worker has passed.
 	round int
 	// changed signals an event of the group.
@@ -33,7 +33,7 @@ type barrier struct {
 	arrivalTimes map[int][]int64
 }
 
-func (b *barrier) handleEvent(event device.Event) {
+func (b *barrier) handleEvent(event deviceengine.Event) {
 	var sender int
 	var arrivalTime int64
 	if _, err := fmt.Sscan(string(event.Plaintext), &sender, &arrivalTime); err == nil {
@@ -83,12 +83,12 @@ func (w *worker) joinBarrier(ctx context.Context) (err error) {
 	}
 	b := &barrier{group: w.buildGroupID(barrierGroup + w.getBarrierIndex()), changed: make(chan struct{}, 1), arrivalTimes: map[int][]int64{}}
 	name := w.formatWorkerName(w.WorkerIndex)
-	config := device.Config{
+	config := deviceengine.Config{
 		User: name, Name: "barrier", Client: w.dialClients(1, false)[0], SignIn: sibling.BuildSignIn(w.profile, name),
 		SelfUpdateInterval: -1, DeliverOwnMessages: true, HandleEvent: b.handleEvent,
 	}
 	err = w.retryCall(ctx, func() (err error) {
-		b.device, err = device.Enrol(ctx, config)
+		b.device, err = deviceengine.Enrol(ctx, config)
 		return err
 	})
 	if err != nil {
@@ -106,7 +106,7 @@ func (w *worker) joinBarrier(ctx context.Context) (err error) {
 }
 
 func (w *worker) createBarrierGroup(ctx context.Context, claimedCount *atomic.Int64) error {
-	b, change := w.barrier, device.Change{}
+	b, change := w.barrier, deviceengine.Change{}
 	for len(change.Add) < w.Workers.Count-1 {
 		keyPackage, err := b.device.ClaimKeyPackage(ctx, w.formatWorkerName(len(change.Add)+1))
 		if err == nil {

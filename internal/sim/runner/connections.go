@@ -5,8 +5,8 @@ import (
 	"net"
 	"sync/atomic"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/observe"
 )
 
@@ -63,10 +63,10 @@ func (w *worker) dialSocket(ctx context.Context, network, address string) (net.C
 }
 
 func (w *worker) observeAttempt(attempt transport.Attempt) {
-	if len(attempt.DeviceKey) != len(device.ID{}) {
+	if len(attempt.DeviceKey) != len(deviceengine.ID{}) {
 		return
 	}
-	if d, ok := w.devicesByID.Load(device.ID(attempt.DeviceKey)); ok {
+	if d, ok := w.devicesByID.Load(deviceengine.ID(attempt.DeviceKey)); ok {
 		observe.RecordAttempt(d.(*simulatedDevice), attempt)
 	}
 }

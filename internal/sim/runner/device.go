@@ -9,7 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/sibling"
@@ -33,7 +33,7 @@ func parseUserName(name string) uint32 {
 }
 
 // buildGroupID returns an ID that is unique to the workload and seed, and ends with group.
-func (w *worker) buildGroupID(group int) (id device.GroupID) {
+func (w *worker) buildGroupID(group int) (id deviceengine.GroupID) {
 	binary.BigEndian.PutUint64(id[:], history.ComputeDigest(fmt.Append(nil, w.Workload.Name, w.Workload.Seed, group)))
 	binary.BigEndian.PutUint64(id[8:], uint64(group))
 	return id
@@ -69,9 +69,9 @@ func (w *worker) listOnlineDevices() []*simulatedDevice {
 // simulatedDevice is one device of the plan, and the observe.Sink of its events.
 type simulatedDevice struct {
 	// Device is nil while the device is closed or runs in its own process.
-	*device.Device
+	*deviceengine.Device
 	worker      *worker
-	id          device.ID
+	id          deviceengine.ID
 	index, user int
 	// isOnline marks a background device that is connected in the measured phase.
 	isOnline, isStolen bool
@@ -93,9 +93,9 @@ type stream struct {
 	isRunEnded bool
 }
 
-func (d *simulatedDevice) buildConfig() device.Config {
+func (d *simulatedDevice) buildConfig() deviceengine.Config {
 	w, user := d.worker, d.worker.formatUserName(d.user)
-	config := device.Config{
+	config := deviceengine.Config{
 		User: user, Name: fmt.Sprintf("device%d", d.index), Client: w.setupClients[d.index%len(w.setupClients)],
 		SignIn: sibling.BuildSignIn(w.profile, user), Shared: w.shared, Logger: w.logger.With("device", d.index),
 		KeyPackageCount: -1, SelfUpdateInterval: -1,
@@ -104,18 +104,18 @@ func (d *simulatedDevice) buildConfig() device.Config {
 	return config
 }
 
-func (d *simulatedDevice) setDevice(opened *device.Device) {
+func (d *simulatedDevice) setDevice(opened *deviceengine.Device) {
 	d.Device, d.id = opened, opened.ID()
 	d.worker.devicesByID.Store(d.id, d)
 }
 
 // messageSender is a device in this process or in its own.
 type messageSender interface {
-	Send(context.Context, device.GroupID, []byte) (device.Position, error)
+	Send(context.Context, deviceengine.GroupID, []byte) (deviceengine.Position, error)
 }
 
 // sendMessage sends plaintext through sender, which runs d, and records the sender's view of it.
-func (d *simulatedDevice) sendMessage(ctx context.Context, sender messageSender, group device.GroupID, plaintext []byte) (sequence uint64, err error) {
+func (d *simulatedDevice) sendMessage(ctx context.Context, sender messageSender, group deviceengine.GroupID, plaintext []byte) (sequence uint64, err error) {
 	position, err := sender.Send(ctx, group, plaintext)
 	if err == nil {
 		d.RecordView(observe.BuildMessageView(group, position.Sequence, d.worker.formatUserName(d.user), plaintext))
@@ -152,24 +152,24 @@ func (d *simulatedDevice) RecordView(view history.View) {
 
 // RecordEvent implements observe.Sink.
 func (d *simulatedDevice) RecordEvent(event observe.Event) {
-	if event.Kind == device.EventMessage && d.isOnline {
+	if event.Kind == deviceengine.EventMessage && d.isOnline {
 		d.worker.metrics.addDelivery(d.index, event.ScheduledTime)
-	} else if builder := d.worker.builder.Load(); builder != nil && event.Kind == device.EventJoined {
+	} else if builder := d.worker.builder.Load(); builder != nil && event.Kind == deviceengine.EventJoined {
 		builder.handleJoin(d, int(event.Group))
 	}
 	d.streamMutex.Lock()
 	defer d.streamMutex.Unlock()
 	switch event.Kind {
-	case device.EventMessage:
+	case deviceengine.EventMessage:
 		s := d.getStream(event.Group)
 		s.AddDelivery(event.Sequence, s.isRunEnded)
 		s.isRunEnded = false
-	case device.EventGap:
+	case deviceengine.EventGap:
 		s := d.getStream(event.Group)
 		s.Gaps, s.isRunEnded = append(s.Gaps, &history.Span{First: event.Sequence, Last: event.LastSequence}), true
-	case device.EventMalformedCommit:
+	case deviceengine.EventMalformedCommit:
 		d.worker.malformedCommits.Store(malformedCommit{int(event.Group), event.Sender}, true)
-	case device.EventJoined, device.EventRemoved:
+	case deviceengine.EventJoined, deviceengine.EventRemoved:
 		if s := d.streams[event.Group]; s != nil {
 			s.isRunEnded = true
 		}

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -22,7 +22,7 @@ const claimIDBytes = 16
 type staleAdd struct {
 	adder      *simulatedDevice
 	group      int
-	keyPackage *device.KeyPackage
+	keyPackage *deviceengine.KeyPackage
 	delay      time.Duration
 }
 
@@ -70,8 +70,8 @@ func (r *revocation) runStaleAdd(ctx, pending context.Context, index int) {
 	defer cancel()
 	add.adder.connectionMutex.RLock()
 	defer add.adder.connectionMutex.RUnlock()
-	_, err := add.adder.Commit(ctx, r.worker.buildGroupID(add.group), device.Change{Add: []*device.KeyPackage{add.keyPackage}})
-	if !errors.Is(err, device.ErrKeyPackageRejected) {
+	_, err := add.adder.Commit(ctx, r.worker.buildGroupID(add.group), deviceengine.Change{Add: []*deviceengine.KeyPackage{add.keyPackage}})
+	if !errors.Is(err, deviceengine.ErrKeyPackageRejected) {
 		r.reportError("stale add", err)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/resourceusage"
 	"korvel.example/korvel/internal/sim/history"
@@ -91,7 +91,7 @@ func (m *metrics) addOperation(operation plan.Operation, lag, latency time.Durat
 	defer m.mutex.Unlock()
 	m.summary.ScheduleLag.Add(lag)
 	switch {
-	case errors.Is(err, device.ErrNotMember), errors.Is(err, device.ErrAlreadyMember):
+	case errors.Is(err, deviceengine.ErrNotMember), errors.Is(err, deviceengine.ErrAlreadyMember):
 		m.summary.Counters[report.CounterSuperseded]++
 	case err != nil:
 		m.summary.Failures[m.plan.DescribeOperation(operation)+": "+describeCause(err)]++

@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"slices"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/report"
 )
 
@@ -25,7 +25,7 @@ func (w *worker) joinWorkers(ctx context.Context) error {
 	w.allocateDevices()
 	w.selectGroups()
 	w.countPopulation()
-	w.shared = device.NewShared(cacheEntriesPerUser*min(w.Workload.Population.OrganizationSize, len(w.plan.Users)) + cacheEntriesPerCore*runtime.GOMAXPROCS(0))
+	w.shared = deviceengine.NewShared(cacheEntriesPerUser*min(w.Workload.Population.OrganizationSize, len(w.plan.Users)) + cacheEntriesPerCore*runtime.GOMAXPROCS(0))
 	w.dialSetupClients()
 	return w.runInLockstep(ctx, w.joinBarrier)
 }
@@ -124,9 +124,9 @@ func (w *worker) countPopulation() {
 // devices, only the first is kept: it acts when a group has no online member.
 func (w *worker) enrolUser(ctx context.Context, user int) error {
 	first := w.getFirstDevice(user)
-	var enrolled *device.Device
+	var enrolled *deviceengine.Device
 	err := w.retryCall(ctx, func() (err error) {
-		enrolled, err = device.Enrol(ctx, first.buildConfig())
+		enrolled, err = deviceengine.Enrol(ctx, first.buildConfig())
 		return err
 	})
 	if err != nil {
@@ -147,12 +147,12 @@ func (w *worker) enrolUser(ctx context.Context, user int) error {
 	return nil
 }
 
-func (d *simulatedDevice) linkDevice(ctx context.Context, approver *simulatedDevice, config device.Config) error {
-	link, err := device.BeginLink(ctx, config)
+func (d *simulatedDevice) linkDevice(ctx context.Context, approver *simulatedDevice, config deviceengine.Config) error {
+	link, err := deviceengine.BeginLink(ctx, config)
 	if err != nil {
 		return fmt.Errorf("begin link of device %d: %w", d.index, err)
 	}
-	var linked *device.Device
+	var linked *deviceengine.Device
 	if _, err = approver.ApproveLink(ctx, link.Code()); err == nil {
 		linked, err = link.Wait(ctx)
 	}
@@ -167,7 +167,7 @@ func (d *simulatedDevice) linkDevice(ctx context.Context, approver *simulatedDev
 // claimKeyPackages claims one KeyPackage for each user who is local or whom a local user adds. No
 // single-use package exists yet, so it is the last-resort one, which serves all set-up joins.
 func (w *worker) claimKeyPackages(ctx context.Context) error {
-	w.keyPackages = make([]*device.KeyPackage, len(w.plan.Users))
+	w.keyPackages = make([]*deviceengine.KeyPackage, len(w.plan.Users))
 	var users []int32
 	isListed := make([]bool, len(w.plan.Users))
 	for _, group := range w.groups {

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/check"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/plan"
@@ -31,7 +31,7 @@ type revocation struct {
 	siblings    []*siblingDevice
 	stolenState *stolen.Device
 	// initialSecrets is the stolen device's state at the end of set-up.
-	initialSecrets *device.Secrets
+	initialSecrets *deviceengine.Secrets
 	// controlSequences holds the probes from before the report, by group.
 	controlSequences map[uint64]uint64
 	staleAdds        []staleAdd

@@ -18,8 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/profile"
 	"korvel.example/korvel/internal/resourceusage"
@@ -76,7 +76,7 @@ type worker struct {
 	// nodeClients[i] stays on node i. The others fail over.
 	setupClients, nodeClients, sharedClients []*transport.Client
 	receivedBytes                            atomic.Int64
-	shared                                   *device.Shared
+	shared                                   *deviceengine.Shared
 	barrier                                  *barrier
 	latencyProbe                             *probe.Process // nil except in the last worker
 
@@ -88,9 +88,9 @@ type worker struct {
 	peerWorkers []int
 	builder     atomic.Pointer[groupBuilder] // nil except while groups are built
 	devices     []*simulatedDevice           // by plan index; nil for another worker's
-	devicesByID sync.Map                     // device.ID to *simulatedDevice
+	devicesByID sync.Map                     // deviceengine.ID to *simulatedDevice
 	// keyPackages holds the last-resort KeyPackages with which set-up adds users, by user.
-	keyPackages []*device.KeyPackage
+	keyPackages []*deviceengine.KeyPackage
 	revocations []*revocation
 	// malformedCommits is the set of each malformedCommit that a device has reported.
 	malformedCommits sync.Map

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/priority"
 	"korvel.example/korvel/internal/sim/sibling"
 	"korvel.example/korvel/internal/sim/workload"
@@ -71,7 +71,7 @@ func (r *revocation) linkSiblings(ctx context.Context) error {
 	return nil
 }
 
-func (s *siblingDevice) openStore() (config device.Config, err error) {
+func (s *siblingDevice) openStore() (config deviceengine.Config, err error) {
 	config = s.buildConfig()
 	s.store, err = store.OpenSQLite(s.config.StorePath, s.config.StoreKey)
 	s.client = s.worker.dialClient(s.worker.profile.Addresses, s.index)
@@ -125,7 +125,7 @@ func (r *revocation) commitAndRestore(ctx context.Context, s *siblingDevice) err
 	}
 	config, err := s.openStore()
 	if err == nil {
-		s.Device, err = device.Open(config)
+		s.Device, err = deviceengine.Open(config)
 	}
 	for index := len(r.Groups) - 1; index >= 0 && err == nil; index -= restoredGroupStride {
 		err = s.syncAndUpdate(ctx, r.Groups[index])

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"sync"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 )
 
 // syncTasksPerCore is high because most of a sync is waiting.
@@ -15,11 +15,11 @@ const syncTasksPerCore = 32
 // syncRound brings devices up to the heads that groups have at some time after the round began. Only
 // the first local member of a group, and any that is behind it, asks the service.
 type syncRound struct {
-	// heads maps a device.GroupID to the sequence that a device has reached by asking.
+	// heads maps a deviceengine.GroupID to the sequence that a device has reached by asking.
 	heads sync.Map
 }
 
-// syncDevice has the effect of device.Device.Sync.
+// syncDevice has the effect of deviceengine.Device.Sync.
 func (r *syncRound) syncDevice(ctx context.Context, d *simulatedDevice) error {
 	err := d.SyncAccount(ctx)
 	for _, group := range d.ListGroups() {
@@ -33,7 +33,7 @@ func (r *syncRound) syncDevice(ctx context.Context, d *simulatedDevice) error {
 	return nil
 }
 
-func (r *syncRound) syncGroup(ctx context.Context, d *simulatedDevice, group device.GroupID) error {
+func (r *syncRound) syncGroup(ctx context.Context, d *simulatedDevice, group deviceengine.GroupID) error {
 	state, err := d.GetGroup(group)
 	if head, isKnown := r.heads.Load(group); isKnown && err == nil && !state.NeedsResync && state.Sequence >= head.(uint64) {
 		return nil
@@ -43,7 +43,7 @@ func (r *syncRound) syncGroup(ctx context.Context, d *simulatedDevice, group dev
 	}
 	if err == nil {
 		r.heads.Store(group, state.Sequence)
-	} else if errors.Is(err, device.ErrNotMember) {
+	} else if errors.Is(err, deviceengine.ErrNotMember) {
 		return nil
 	}
 	return err

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/audit"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
@@ -22,13 +22,13 @@ import (
 type verifier struct {
 	*worker
 	mutex    sync.Mutex
-	groups   map[device.GroupID]*auditedGroup
+	groups   map[deviceengine.GroupID]*auditedGroup
 	sessions map[int]*transport.Session // by user
 }
 
 // auditedGroup is a group whose log this worker reads.
 type auditedGroup struct {
-	id device.GroupID
+	id deviceengine.GroupID
 	// reader is the user whose session reads the log. With isOwned, this worker also records the log.
 	reader  int
 	isOwned bool
@@ -39,7 +39,7 @@ type auditedGroup struct {
 }
 
 func (w *worker) verifyRun(ctx context.Context) error {
-	v := &verifier{worker: w, groups: map[device.GroupID]*auditedGroup{}, sessions: map[int]*transport.Session{}}
+	v := &verifier{worker: w, groups: map[deviceengine.GroupID]*auditedGroup{}, sessions: map[int]*transport.Session{}}
 	v.addOwnedGroups()
 	online := w.listOnlineDevices()
 	err := runPhases(ctx,
@@ -153,7 +153,7 @@ func (v *verifier) readAccount(ctx context.Context, r *revocation) error {
 	}
 	for _, membership := range account.GetMemberships() {
 		if membership.State == korvelv1.Membership_MEMBER {
-			v.addRevokedMember(device.GroupID(membership.GroupId), r)
+			v.addRevokedMember(deviceengine.GroupID(membership.GroupId), r)
 		}
 	}
 	secrets, exportErr := r.stolen.ExportSecrets()
@@ -166,7 +166,7 @@ func (v *verifier) readAccount(ctx context.Context, r *revocation) error {
 	return err
 }
 
-func (v *verifier) addRevokedMember(id device.GroupID, r *revocation) {
+func (v *verifier) addRevokedMember(id deviceengine.GroupID, r *revocation) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	g := v.groups[id]
@@ -210,7 +210,7 @@ func (r *syncRound) drainDevice(ctx context.Context, d *simulatedDevice) error {
 
 // resyncDevices finishes postponed resyncs. Each takes an epoch, so those of one group run in sequence.
 func (w *worker) resyncDevices(ctx context.Context, devices []*simulatedDevice) error {
-	devicesByGroup := map[device.GroupID][]*simulatedDevice{}
+	devicesByGroup := map[deviceengine.GroupID][]*simulatedDevice{}
 	for _, d := range devices {
 		for _, group := range d.ListGroups() {
 			if observe.NeedsResync(d.Device, group) {
@@ -218,7 +218,7 @@ func (w *worker) resyncDevices(ctx context.Context, devices []*simulatedDevice) 
 			}
 		}
 	}
-	return runStep(ctx, w, "resync groups", tasksPerCore, slices.Collect(maps.Keys(devicesByGroup)), func(ctx context.Context, group device.GroupID) error {
+	return runStep(ctx, w, "resync groups", tasksPerCore, slices.Collect(maps.Keys(devicesByGroup)), func(ctx context.Context, group deviceengine.GroupID) error {
 		for _, d := range devicesByGroup[group] {
 			w.reportError(fmt.Sprintf("resync device %d", d.index), observe.FinishResync(ctx, d.Device, group))
 		}
@@ -230,7 +230,7 @@ func (w *worker) resyncDevices(ctx context.Context, devices []*simulatedDevice) 
 // have locked a sibling out after its own revocation was done. In any other group, a sibling must
 // converge by itself.
 func resyncSiblings(ctx context.Context, r *revocation) error {
-	var groups []device.GroupID
+	var groups []deviceengine.GroupID
 	for key := range r.worker.malformedCommits.Range {
 		if commit := key.(malformedCommit); commit.sender != r.stolen.User() {
 			groups = append(groups, r.worker.buildGroupID(commit.group))
@@ -293,7 +293,7 @@ func (v *verifier) auditGroup(ctx context.Context, g *auditedGroup) error {
 
 // leakLog hands records, and the Welcome of a join outside the plan, to the stolen state of r.
 // The probe is the log's last message, whichever worker sent it.
-func (v *verifier) leakLog(ctx context.Context, r *revocation, id device.GroupID, records []*korvelv1.Record) error {
+func (v *verifier) leakLog(ctx context.Context, r *revocation, id deviceengine.GroupID, records []*korvelv1.Record) error {
 	key := observe.GetGroupKey(id[:])
 	var joins []*korvelv1.GetJoinResponse
 	if v.plan.FindGroup(key) == nil {

@@ -15,9 +15,9 @@ import (
 	"runtime"
 	"time"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/profile"
 	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/internal/sim/history"
@@ -110,7 +110,7 @@ type Service struct {
 	entries entryQueue
 	config  Config
 	store   *store.SQLite
-	device  *device.Device
+	device  *deviceengine.Device
 }
 
 func (s *Service) serveRequests(connection io.ReadWriteCloser) error {
@@ -138,12 +138,12 @@ func (s *Service) OpenDevice(config Config, _ *bool) (err error) {
 	if s.store, err = store.OpenSQLite(config.StorePath, config.StoreKey); err != nil {
 		return err
 	}
-	deviceConfig := device.Config{
+	deviceConfig := deviceengine.Config{
 		Client: client, Store: s.store, SignIn: BuildSignIn(config.Profile, config.User), SelfUpdateInterval: -1,
 		Logger: slog.With("user", config.User, "store", config.StorePath),
 	}
 	observe.AttachSink(&deviceConfig, s.entries)
-	if s.device, err = device.Open(deviceConfig); err != nil {
+	if s.device, err = deviceengine.Open(deviceConfig); err != nil {
 		return err
 	}
 	go s.watchRevocation()
@@ -178,7 +178,7 @@ func (s *Service) RevokeDevice(bool, *bool) error {
 }
 
 // ResyncGroups catches up and performs the resyncs of groups that the device has postponed.
-func (s *Service) ResyncGroups(groups []device.GroupID, _ *bool) error {
+func (s *Service) ResyncGroups(groups []deviceengine.GroupID, _ *bool) error {
 	err := s.device.Sync(s.ctx)
 	for _, group := range groups {
 		err = errors.Join(err, observe.FinishResync(s.ctx, s.device, group))
@@ -188,12 +188,12 @@ func (s *Service) ResyncGroups(groups []device.GroupID, _ *bool) error {
 
 // SendArguments are the arguments of Service.SendMessage.
 type SendArguments struct {
-	Group     device.GroupID
+	Group     deviceengine.GroupID
 	Plaintext []byte
 }
 
 // SendMessage sends one application message.
-func (s *Service) SendMessage(arguments SendArguments, position *device.Position) (err error) {
+func (s *Service) SendMessage(arguments SendArguments, position *deviceengine.Position) (err error) {
 	*position, err = s.device.Send(s.ctx, arguments.Group, arguments.Plaintext)
 	return err
 }
@@ -215,7 +215,7 @@ func (s *Service) SyncState(_ bool, state *State) error {
 }
 
 // BuildSignIn returns a function that signs user in at the development issuer of cluster.
-func BuildSignIn(cluster profile.Profile, user string) device.SignInFunc {
+func BuildSignIn(cluster profile.Profile, user string) deviceengine.SignInFunc {
 	return func(ctx context.Context, nonce string) (string, error) {
 		return signin.FetchDevelopmentToken(ctx, cluster.IssuerURL, user, nonce)
 	}
@@ -227,7 +227,7 @@ type Config struct {
 	User          string
 	StorePath     string
 	StoreKey      []byte
-	StolenDevice  device.ID
+	StolenDevice  deviceengine.ID
 	CoreCount     int
 	RoundTrip     time.Duration
 	MbitPerSecond float64

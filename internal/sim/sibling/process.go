@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/priority"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
@@ -110,14 +110,14 @@ func (p *Process) RevokeDevice(ctx context.Context) error {
 }
 
 // ResyncGroups catches up and performs the resyncs of groups that the device has postponed.
-func (p *Process) ResyncGroups(ctx context.Context, groups []device.GroupID) error {
+func (p *Process) ResyncGroups(ctx context.Context, groups []deviceengine.GroupID) error {
 	_, err := callService[bool](ctx, p, "ResyncGroups", groups)
 	return err
 }
 
-// Send is device.Device.Send.
-func (p *Process) Send(ctx context.Context, group device.GroupID, plaintext []byte) (device.Position, error) {
-	return callService[device.Position](ctx, p, "SendMessage", SendArguments{group, plaintext})
+// Send is deviceengine.Device.Send.
+func (p *Process) Send(ctx context.Context, group deviceengine.GroupID, plaintext []byte) (deviceengine.Position, error) {
+	return callService[deviceengine.Position](ctx, p, "SendMessage", SendArguments{group, plaintext})
 }
 
 // SyncState catches up and returns the resulting state.

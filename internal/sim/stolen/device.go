@@ -13,7 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -28,7 +28,7 @@ type Caller interface {
 // Config describes a stolen device.
 type Config struct {
 	// Secrets is the copy of the device's state. The Device takes ownership of it.
-	Secrets *device.Secrets
+	Secrets *deviceengine.Secrets
 	// Caller is needed only by Perform.
 	Caller Caller
 	// Seed selects the groups that an action applies to.
@@ -54,7 +54,7 @@ type Device struct {
 	innerStates []*virtualclient.Transition
 
 	groupsMutex sync.Mutex
-	groups      map[device.GroupID]*heldGroup
+	groups      map[deviceengine.GroupID]*heldGroup
 
 	unreservedGenerationCount atomic.Uint32
 	hasSearchedGenerations    atomic.Bool
@@ -63,7 +63,7 @@ type Device struct {
 
 // heldGroup is what the device holds of one outer group.
 type heldGroup struct {
-	id device.GroupID
+	id deviceengine.GroupID
 	// current is the state at log position sequence.
 	current  *mls.Group
 	sequence uint64
@@ -76,7 +76,7 @@ type heldGroup struct {
 
 // Load returns a device that holds config.Secrets.
 func Load(config Config) (*Device, error) {
-	d := &Device{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), groups: map[device.GroupID]*heldGroup{}}
+	d := &Device{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), groups: map[deviceengine.GroupID]*heldGroup{}}
 	if err := d.AddState(config.Secrets); err != nil {
 		return nil, err
 	}
@@ -85,7 +85,7 @@ func Load(config Config) (*Device, error) {
 }
 
 // AddState adds a later copy of the same device, whose keys then count as held.
-func (d *Device) AddState(secrets *device.Secrets) error {
+func (d *Device) AddState(secrets *deviceengine.Secrets) error {
 	if secrets == nil || secrets.Inner == nil || secrets.Keyring == nil || secrets.Keyring.Current() == nil {
 		return errors.New("stolen: secrets have no inner group or derivation epoch")
 	}
@@ -99,7 +99,7 @@ func (d *Device) AddState(secrets *device.Secrets) error {
 	return nil
 }
 
-func (d *Device) getGroup(id device.GroupID) *heldGroup {
+func (d *Device) getGroup(id deviceengine.GroupID) *heldGroup {
 	d.groupsMutex.Lock()
 	defer d.groupsMutex.Unlock()
 	if d.groups[id] == nil {

@@ -5,7 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -161,7 +161,7 @@ func (d *Device) findPublicGroup(ctx context.Context, group *heldGroup) (*mls.Pu
 // createGroup creates a group with the GroupContext extensions of template.
 func (r *actionRun) createGroup(ctx context.Context, template *heldGroup) error {
 	const creationSequence = 1
-	id := device.NewGroupID()
+	id := deviceengine.NewGroupID()
 	created, err := r.keyrings[0].CreateGroup(r.takeGeneration(ctx, virtualclient.OperationKeyPackage), id[:], template.current.Context().Extensions)
 	if err != nil {
 		return err

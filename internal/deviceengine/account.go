@@ -1,0 +1,319 @@
+package deviceengine
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvel.example/korvel/credential"
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine/persist"
+	"korvel.example/korvel/internal/deviceengine/storepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// maxPushedUpdates bounds the queue of pushed account updates. The rest is synced.
+const maxPushedUpdates = 256
+
+// account follows the account's log and membership index.
+type account struct {
+	device          *Device
+	revocationCount atomic.Uint64
+	// changed is broadcast after each update.
+	changed signal
+
+	// operationMutex serialises inner commits and reservations. uploadMutex precedes it, and
+	// syncMutex follows it.
+	uploadMutex, operationMutex, syncMutex             contextMutex
+	followTask, innerTask, reserveTask, keyPackageTask task
+	// startedSyncs and completedSync number the syncs, so that concurrent callers share one.
+	startedSyncs    atomic.Uint64
+	completedSync   uint64
+	isSyncRequested atomic.Bool
+
+	pushMutex sync.Mutex
+	pushes    []*korvelv1.AccountUpdate
+
+	// mutex guards the remaining fields. inner and credential are decoded from stored.
+	mutex  sync.Mutex
+	stored *storepb.Account
+	inner  *virtualclient.InnerGroup
+	// pending holds the own inner commits whose outcome is not applied, by store key.
+	pending      map[string]*virtualclient.Transition
+	pendingWrite *persist.Batch
+	credential   *credential.Credential
+	// ranges is never stored (I7).
+	ranges           []*korvelv1.GenerationRange
+	reservationCount int
+	revocations      map[ID]*korvelv1.RevocationStatus
+	awaitsCredential bool
+	// doneCount is the count of the latest revocation that was done at the membership cursor.
+	doneCount uint64
+	// epochsDeadline is until when the device waits for missed epochs after an inner resync.
+	epochsDeadline time.Time
+}
+
+func (a *account) call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
+	return a.device.call(transport.WithPriority(ctx), request)
+}
+
+// update runs change under the mutex, and stores the account afterwards.
+func (a *account) update(change func() error) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	defer a.save(nil)
+	return change()
+}
+
+// save queues the keyring's changes, and then changes together with the account's cursors.
+func (a *account) save(changes []store.Change) {
+	changes = append(changes, a.dropObsoletePending()...)
+	if d := a.device; d.writer != nil {
+		d.saveKeyring()
+		d.writer.Enqueue(append(changes, encodeChange(accountKey, a.stored)))
+	}
+}
+
+func (d *Device) saveKeyring() {
+	// The callback cannot fail: the writer reports write errors.
+	_ = d.keyring.SaveChanges(func(records []virtualclient.Record) error {
+		changes := make([]store.Change, len(records))
+		for index, record := range records {
+			changes[index] = store.Change{Key: keyringPrefix + hex.EncodeToString(record.Key), Value: record.Value}
+		}
+		d.writer.Enqueue(changes)
+		return nil
+	})
+}
+
+func (a *account) applyHello(hello *korvelv1.Hello) error {
+	return a.update(func() error {
+		a.stored.IssuerKeys, a.stored.ExternalSenders = hello.IssuerKeys, hello.ExternalSenders
+		return a.trustIssuers()
+	})
+}
+
+func (a *account) trustIssuers() error {
+	keys := a.device.config.IssuerKeys
+	if keys == nil {
+		for _, key := range a.stored.IssuerKeys {
+			keys = append(keys, ed25519.PublicKey(key))
+		}
+	}
+	for _, key := range keys {
+		if err := a.device.config.Shared.trustIssuer(key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *account) getExternalSenders() []byte {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.stored.ExternalSenders
+}
+
+func (a *account) handlePush(update *korvelv1.AccountUpdate) {
+	if !a.device.isEnrolled.Load() {
+		return
+	}
+	a.pushMutex.Lock()
+	if len(a.pushes) < maxPushedUpdates {
+		a.pushes = append(a.pushes, update)
+	} else {
+		a.isSyncRequested.Store(true)
+	}
+	a.pushMutex.Unlock()
+	a.device.scheduleTask(&a.followTask, a.followLog)
+}
+
+// requestSync starts a sync in the background.
+func (a *account) requestSync() {
+	a.isSyncRequested.Store(true)
+	a.device.scheduleTask(&a.followTask, a.followLog)
+}
+
+// followLog is the background work that applies pushes and fills the holes between them.
+func (a *account) followLog(ctx context.Context) error {
+	a.pushMutex.Lock()
+	pushes := a.pushes
+	a.pushes = nil
+	a.pushMutex.Unlock()
+	needsSync := a.isSyncRequested.Swap(false)
+	for _, update := range pushes {
+		isComplete, err := a.applyUpdate(update, nil)
+		needsSync = needsSync || !isComplete || err != nil
+	}
+	if !needsSync {
+		return nil
+	}
+	err := a.sync(ctx)
+	if err != nil {
+		a.isSyncRequested.Store(true)
+	}
+	return err
+}
+
+func (a *account) buildSyncRequest() *korvelv1.SyncAccountRequest {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return &korvelv1.SyncAccountRequest{AfterSequence: a.stored.Sequence, AfterMembershipVersion: a.stored.MembershipVersion}
+}
+
+// sync applies everything that the account recorded before this call.
+func (a *account) sync(ctx context.Context) error {
+	earlierSyncs := a.startedSyncs.Load()
+	c, err := a.device.getConnection()
+	if err != nil {
+		return err
+	}
+	if err := a.syncMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer a.syncMutex.unlock()
+	for a.completedSync <= earlierSyncs {
+		number := a.startedSyncs.Add(1)
+		response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_SyncAccount{SyncAccount: a.buildSyncRequest()}})
+		if err != nil {
+			return err
+		}
+		if isComplete, err := a.applySyncResponse(response); err != nil {
+			return err
+		} else if isComplete {
+			a.completedSync = number
+		}
+	}
+	c.markAccountKnown()
+	return nil
+}
+
+// applySyncResponse is applyUpdate for a reply to the account's own cursors, in which a hole means
+// that records have expired.
+func (a *account) applySyncResponse(response *korvelv1.Response) (isComplete bool, err error) {
+	update := response.GetAccount()
+	if update == nil {
+		return false, fmt.Errorf("%w: no AccountUpdate", errInvalidResponse)
+	}
+	a.mutex.Lock()
+	if len(update.Records) > 0 && update.Records[0].Sequence > a.stored.Sequence+1 {
+		a.stored.Sequence, a.stored.InnerIsLost = update.Records[0].Sequence-1, true
+	}
+	a.mutex.Unlock()
+	return a.applyUpdate(update, response.Generations)
+}
+
+// applyUpdate applies the parts of update that continue the cursors, and starts the work that
+// follows. isComplete reports that nothing was missing.
+func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1.GenerationRange) (isComplete bool, err error) {
+	d, change := a.device, accountChange{account: a}
+	a.mutex.Lock()
+	a.addRanges(ranges...)
+	err = change.apply(update)
+	isComplete = !update.HasMore && a.stored.Sequence >= update.HeadSequence && a.stored.MembershipVersion >= update.MembershipVersion
+	needsInnerWork := a.needsInnerWork()
+	// Deferred work yields from the revocation on, not only once the credential allows a refresh.
+	if awaitsCredential := !a.hasCurrentCredential(); awaitsCredential != a.awaitsCredential {
+		if a.awaitsCredential = awaitsCredential; awaitsCredential {
+			d.refresher.beginWork()
+		} else {
+			defer d.refresher.endWork()
+		}
+	}
+	a.mutex.Unlock()
+	a.changed.broadcast()
+
+	d.enableRefresh(change.ownRemovalCount)
+	d.shareRefresh(change.share)
+	for _, g := range change.changedGroups {
+		g.schedule()
+	}
+	if c := d.connection.Load(); c != nil && len(change.joinedGroups) > 0 {
+		c.spawn(func() { d.subscribe(c.ctx, change.joinedGroups) })
+	}
+	if needsInnerWork {
+		d.scheduleTask(&a.innerTask, a.maintainInnerGroup)
+	}
+	if d.refresher.enabledCount.Load() < a.revocationCount.Load() {
+		d.scheduleTask(&d.refresher.takeoverTask, d.takeOverRefresh)
+	} else if d.isPoolLow(update.KeyPackageCount, update.HasLastResort) {
+		d.scheduleTask(&a.keyPackageTask, d.replenishKeyPackages)
+	}
+	return isComplete, err
+}
+
+// accountChange applies one AccountUpdate under the account's mutex.
+type accountChange struct {
+	*account
+	changes                     []store.Change
+	changedGroups, joinedGroups []*group
+	// ownRemovalCount is the revocation count after an inner Remove by this device.
+	ownRemovalCount uint64
+	// share is set after an inner Remove by a sibling.
+	share refreshShare
+}
+
+func (c *accountChange) apply(update *korvelv1.AccountUpdate) error {
+	sequence, version := c.stored.Sequence, c.stored.MembershipVersion
+	defer func() {
+		if c.stored.Sequence != sequence || c.stored.MembershipVersion != version {
+			c.save(c.changes)
+		}
+	}()
+	if update.RevocationCount > c.stored.RevocationCount {
+		c.stored.RevocationCount = update.RevocationCount
+		c.device.refresher.recordProgress()
+		c.revocationCount.Store(update.RevocationCount)
+	}
+	for _, record := range update.Records {
+		if record.Sequence == c.stored.Sequence+1 {
+			if err := c.applyRecord(record); err != nil {
+				return fmt.Errorf("applying account record %d: %w", record.Sequence, err)
+			}
+			c.stored.Sequence++
+		}
+	}
+	if update.AfterMembershipVersion <= version && update.MembershipVersion > version {
+		for _, membership := range update.Memberships {
+			c.applyMembership(membership)
+		}
+		c.stored.MembershipVersion = update.MembershipVersion
+	}
+	for _, status := range update.Revocations {
+		if status.Done || update.MembershipVersion >= version {
+			c.applyRevocationStatus(status)
+		}
+		if status.Done && !update.HasMore && c.stored.MembershipVersion >= update.MembershipVersion {
+			c.doneCount = max(c.doneCount, status.RevocationCount)
+		}
+	}
+	return nil
+}
+
+func (c *accountChange) applyMembership(membership *korvelv1.Membership) {
+	if len(membership.GroupId) != len(GroupID{}) {
+		return
+	}
+	g := c.device.getOrAddGroup(GroupID(membership.GroupId))
+	var previous *korvelv1.Membership
+	g.updateView(func(view *groupView) {
+		previous, view.membership = view.membership, membership
+		view.head = max(view.head, membership.Sequence)
+	})
+	c.changedGroups = append(c.changedGroups, g)
+	if membership.JoinSequence != previous.GetJoinSequence() {
+		c.joinedGroups = append(c.joinedGroups, g)
+	}
+	if previous != nil && membership.RevocationCount > previous.RevocationCount {
+		c.device.refresher.recordProgress()
+	}
+	if c.device.writer != nil {
+		c.changes = append(c.changes, encodeChange(membershipPrefix+g.id.String(), membership))
+	}
+}

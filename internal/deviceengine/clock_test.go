@@ -1,0 +1,16 @@
+package deviceengine
+
+import (
+	"context"
+	"time"
+)
+
+// AdvanceEpochAges makes every derivation epoch older by duration, then runs the maintenance.
+func (d *Device) AdvanceEpochAges(ctx context.Context, duration time.Duration) error {
+	d.account.mutex.Lock()
+	for id := range d.account.stored.EpochSeenUnixMs {
+		d.account.stored.EpochSeenUnixMs[id] -= duration.Milliseconds()
+	}
+	d.account.mutex.Unlock()
+	return d.runMaintenance(ctx)
+}

@@ -1,0 +1,333 @@
+package deviceengine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+const (
+	// maxConflictDelay bounds the backoff between attempts that lose races.
+	maxConflictDelay = 4 * time.Second
+	// maxQueuedCommitDelay replaces it for a member's commit, which the service queues and delays itself.
+	maxQueuedCommitDelay = 100 * time.Millisecond
+)
+
+// errStateChanged reports that the group has changed since the attempt was planned.
+var errStateChanged = errors.New("device: the attempt must be planned again")
+
+// Position locates an accepted record in its group's log.
+type Position struct {
+	// Epoch is the epoch in which the record was sent.
+	Sequence, Epoch uint64
+}
+
+// commitPlan is the content of a commit. The zero value updates the own leaf.
+type commitPlan struct {
+	add       []*mls.KeyPackage
+	remove    []string
+	replace   []replacement
+	needsPath bool
+	// isObsolete, if set, cancels the commit when another one has had its effect.
+	isObsolete func(groupView) bool
+}
+
+// canPropose reports that an Update proposal in another member's commit has the effect of p.
+func (p commitPlan) canPropose() bool {
+	return len(p.add)+len(p.remove)+len(p.replace) == 0 && !p.needsPath
+}
+
+// ownProposal is an Update proposal of this device.
+type ownProposal struct {
+	body      []byte
+	operation *virtualclient.Operation
+	// position is set when the device applies a commit that covers the proposal.
+	position atomic.Pointer[Position]
+}
+
+// attemptResult is the outcome of one submission. Unless accepted is set, try again.
+type attemptResult struct {
+	accepted Position
+	conflict *korvelv1.Conflict
+	proposal *ownProposal
+}
+
+// submission is a handshake message that is ready to be sent.
+type submission struct {
+	request       *korvelv1.Request
+	observation   Observation
+	operation     *virtualclient.Operation
+	heldProposals [][]byte
+	proposal      *ownProposal
+	// revocationCount is that of the new own leaf.
+	revocationCount uint64
+}
+
+// commit submits plan until a commit is accepted.
+func (g *group) commit(ctx context.Context, plan commitPlan) (Position, error) {
+	if err := g.commitMutex.lock(ctx); err != nil {
+		return Position{}, err
+	}
+	defer g.commitMutex.unlock()
+	return g.submitUntilAccepted(ctx, plan, g.ensureCurrent)
+}
+
+// submitUntilAccepted is commit without commitMutex. prepareState precedes each attempt.
+func (g *group) submitUntilAccepted(ctx context.Context, plan commitPlan, prepareState func(context.Context) error) (Position, error) {
+	defer g.schedule()
+	var result attemptResult
+	var proposals []*ownProposal
+	for attemptCount := 1; ; attemptCount++ {
+		ctx := ctx
+		if result.conflict.GetReservedMs() > 0 {
+			ctx = withRetryPriority(ctx)
+		}
+		err := prepareState(ctx)
+		if err != nil || plan.isObsolete != nil && plan.isObsolete(g.getView()) {
+			return Position{}, err
+		}
+		for _, proposal := range proposals {
+			if position := proposal.position.Load(); position != nil {
+				return *position, nil
+			}
+		}
+		if result, err = g.attemptCommit(ctx, plan, result.conflict); result.proposal != nil {
+			proposals = append(proposals, result.proposal)
+		} else if isAnyError(err, ErrNotMember, ErrAlreadyMember) && attemptCount == 1 {
+			// The state may be behind, or the leaf evicted.
+			err = g.sync(ctx)
+		}
+		if err != nil {
+			return Position{}, err
+		}
+		if result.accepted.Sequence != 0 {
+			// The commit is accepted whatever happens here, and followLog repeats a failed catch-up.
+			_ = g.catchUp(ctx)
+			return result.accepted, nil
+		}
+		if err := backoff.Sleep(ctx, computeConflictDelay(result.conflict, attemptCount)); err != nil {
+			return Position{}, err
+		}
+	}
+}
+
+// withRetryPriority marks an attempt that may hold a reservation, for which other members wait.
+func withRetryPriority(ctx context.Context) context.Context {
+	return transport.WithPriority(withPriority(ctx, priorityRetry))
+}
+
+func computeConflictDelay(conflict *korvelv1.Conflict, attemptCount int) time.Duration {
+	if conflict.GetReservedMs() > 0 || conflict.GetSubmitProposal() {
+		return 0
+	}
+	return max(time.Duration(conflict.GetRetryAfterMs())*time.Millisecond, backoff.ComputeDelay(attemptCount-1, maxQueuedCommitDelay))
+}
+
+// attemptCommit submits plan once, on the local state. conflict is the previous attempt's.
+func (g *group) attemptCommit(ctx context.Context, plan commitPlan, conflict *korvelv1.Conflict) (result attemptResult, err error) {
+	attempt := func(generation generation) error {
+		var prepared *submission
+		err := g.compute(ctx, func(t *transaction) (err error) {
+			// Records can arrive during the wait for a CPU slot, and would make the commit lose.
+			if err := t.applyQueuedRecords(0); err != nil || t.status != statusActive {
+				return errStateChanged
+			}
+			view := g.getView()
+			if view.progress = t.progress; plan.isObsolete != nil && plan.isObsolete(view) {
+				return errStateChanged
+			}
+			prepared, err = t.prepareHandshake(plan, conflict, generation)
+			return err
+		})
+		if err == nil {
+			result, err = g.submit(ctx, prepared)
+		}
+		return err
+	}
+	a, view := g.device.account, g.getView()
+	onlyAdds := len(plan.add) > 0 && len(plan.remove) == 0 && !plan.needsPath
+	if onlyAdds && view.repairTime == 0 && view.revocationCount >= a.revocationCount.Load() {
+		if err = attempt(generation{}); hasCode(err, korvelv1.Error_STALE_CREDENTIAL) {
+			err = a.sync(ctx)
+		}
+	} else {
+		err = a.useGeneration(ctx, virtualclient.OperationLeafNode, attempt)
+	}
+	if isAnyError(err, errNotActive, errStateChanged) {
+		return attemptResult{}, nil
+	}
+	return result, err
+}
+
+// prepareHandshake builds the commit of plan, without a path if generation is zero, or the Update
+// proposal that conflict asks for.
+func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Conflict, generation generation) (*submission, error) {
+	if generation.EpochID != nil && generation.credentialEpoch < t.credentialEpoch {
+		return nil, errAccountBehind
+	}
+	if conflict.GetEpoch() != t.epoch {
+		conflict = nil
+	}
+	if conflict.GetSubmitProposal() && (plan.canPropose() || generation.revocationCount > t.revocationCount) {
+		return t.prepareUpdateProposal(generation)
+	}
+	var held [][]byte
+	for _, record := range conflict.GetProposals() {
+		held = append(held, record.Body)
+	}
+	options, err := t.buildCommitOptions(plan, held)
+	if err != nil {
+		return nil, err
+	}
+	committed, err := t.createCommit(options, generation)
+	if err != nil && len(held) > 0 {
+		// Held proposals can be valid alone and invalid together. Nothing was sent.
+		return t.prepareHandshake(plan, nil, generation)
+	} else if err != nil {
+		return nil, err
+	}
+	prepared := newCommitSubmission(committed, t.sequence, generation)
+	prepared.heldProposals, prepared.request.GetCommit().CanPropose = held, plan.canPropose()
+	t.pendingCommit = &pendingCommit{prepared.observation.Commit, committed.Group, committed.Summary, committed.Operation}
+	return prepared, nil
+}
+
+func (t *transaction) createCommit(options mls.CommitOptions, generation generation) (*virtualclient.Committed, error) {
+	if generation.EpochID != nil {
+		return t.group.device.keyring.Commit(generation.Generation, t.mls, options)
+	} else if len(options.References) > 0 {
+		return nil, errStateChanged
+	}
+	options.OmitPath = true
+	result, err := t.mls.Commit(options)
+	return &virtualclient.Committed{CommitResult: result}, err
+}
+
+func (t *transaction) buildCommitOptions(plan commitPlan, held [][]byte) (options mls.CommitOptions, err error) {
+	var removed []mls.LeafIndex
+	if options.Proposals, removed, err = t.proposeReplacements(plan.replace); err != nil {
+		return options, err
+	}
+	for _, user := range plan.remove {
+		index, _, err := t.mls.Tree().FindLeaf([]byte(user))
+		if err != nil {
+			return options, err
+		} else if index == mls.NoLeaf {
+			return options, &missingLeafError{user, t.group.id}
+		}
+		removed, options.Proposals = append(removed, index), append(options.Proposals, mls.NewRemoveProposal(index))
+	}
+	for _, keyPackage := range plan.add {
+		user := readIdentity(keyPackage.Leaf.Credential)
+		if index, _, err := t.mls.Tree().FindLeaf(user); err != nil {
+			return options, err
+		} else if index != mls.NoLeaf && !slices.Contains(removed, index) {
+			return options, fmt.Errorf("%w: user %q, group %s", ErrAlreadyMember, user, t.group.id)
+		}
+		options.Proposals = append(options.Proposals, mls.NewAddProposal(keyPackage))
+	}
+	options.References, err = t.selectProposals(slices.Concat(t.proposals, held), removed)
+	return options, err
+}
+
+// selectProposals returns the proposals that this member can commit: one per leaf, and none for the
+// own leaf or for one in removed (RFC 9420, section 12.2).
+func (t *transaction) selectProposals(proposals [][]byte, removed []mls.LeafIndex) ([]*mls.Message, error) {
+	messages, err := parseMessages(proposals)
+	covered := append(slices.Clip(removed), t.mls.OwnIndex())
+	return slices.DeleteFunc(messages, func(message *mls.Message) bool {
+		if message.Public == nil || message.Public.Proposal == nil {
+			return true
+		}
+		target := mls.LeafIndex(message.Public.Sender.Index)
+		if proposal := message.Public.Proposal; proposal.Type == mls.ProposalRemove {
+			target = proposal.Removed
+		}
+		isCovered := slices.Contains(covered, target)
+		covered = append(covered, target)
+		return isCovered
+	}), err
+}
+
+func (t *transaction) prepareUpdateProposal(generation generation) (*submission, error) {
+	proposed, err := t.group.device.keyring.ProposeUpdate(generation.Generation, t.mls)
+	if err != nil {
+		return nil, err
+	}
+	proposal := &ownProposal{body: proposed.Message.Marshal(), operation: proposed.Operation}
+	t.proposed = append(slices.Clip(t.proposed), proposal)
+	request := &korvelv1.ProposeUpdateRequest{Proposal: proposal.body, AfterSequence: t.sequence}
+	return &submission{
+		request:         &korvelv1.Request{Body: &korvelv1.Request_ProposeUpdate{ProposeUpdate: request}},
+		observation:     Observation{Epoch: t.epoch, Commit: request.Proposal},
+		proposal:        proposal,
+		revocationCount: generation.revocationCount,
+	}, nil
+}
+
+// markCoveredProposals sets the position of each own proposal that the commit in record covers.
+func (t *transaction) markCoveredProposals(record *korvelv1.Record) {
+	for _, proposal := range t.proposed {
+		if slices.ContainsFunc(record.Proposals, func(body []byte) bool { return bytes.Equal(body, proposal.body) }) {
+			proposal.position.Store(&Position{record.Sequence, record.Epoch})
+		}
+	}
+}
+
+func newCommitSubmission(committed *virtualclient.Committed, afterSequence uint64, generation generation) *submission {
+	request := &korvelv1.CommitRequest{
+		Commit: committed.Message.Marshal(), CompactGroupInfo: committed.GroupInfo.MarshalCompact(), AfterSequence: afterSequence,
+	}
+	if committed.Welcome != nil {
+		request.Welcome = (&mls.Message{Welcome: committed.Welcome}).Marshal()
+	}
+	return &submission{
+		request:         &korvelv1.Request{Body: &korvelv1.Request_Commit{Commit: request}},
+		observation:     Observation{Epoch: committed.Group.Epoch() - 1, Commit: request.Commit, External: committed.Summary.External},
+		operation:       committed.Operation,
+		revocationCount: generation.revocationCount,
+	}
+}
+
+// submit sends prepared and queues the records of the reply. It waits for no disk write: an accepted
+// commit takes effect through the log, like any other member's.
+func (g *group) submit(ctx context.Context, prepared *submission) (attemptResult, error) {
+	d, attempt := g.device, prepared.observation
+	attempt.Kind, attempt.Group, attempt.Sender = ObservedCommitAttempt, g.id, d.User()
+	attempt.Refresh = g.getView().isStale(prepared.revocationCount)
+	d.observe(attempt)
+	response, err := g.call(ctx, prepared.request)
+	if err != nil {
+		d.consumeIfRefused(prepared.operation, err)
+		return attemptResult{}, err
+	}
+	reply := response.GetCommit()
+	if conflict := reply.GetConflict(); reply.GetSequence() == 0 {
+		d.consumeOperation(prepared.operation)
+		g.enqueue(conflict.GetHeadSequence(), conflict.GetRecords(), math.MaxInt)
+		return attemptResult{conflict: conflict, proposal: prepared.proposal}, nil
+	}
+	g.updateView(func(view *groupView) {
+		view.acceptedCount = max(view.acceptedCount, prepared.revocationCount)
+		if attempt.External {
+			view.resyncSequence = max(view.resyncSequence, reply.Sequence)
+		}
+	})
+	record := &korvelv1.Record{
+		Sequence: reply.Sequence, Kind: korvelv1.Record_COMMIT, Epoch: attempt.Epoch, User: d.User(), Body: attempt.Commit,
+		Proposals: prepared.heldProposals,
+	}
+	g.enqueue(reply.Sequence, []*korvelv1.Record{record}, math.MaxInt)
+	return attemptResult{accepted: Position{reply.Sequence, attempt.Epoch}}, nil
+}

@@ -1,0 +1,132 @@
+package deviceengine
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	maxParallelCalls = 128
+	// maxSmallCalls replaces maxParallelCalls if the replies are about 1 KB, so that latency is the limit.
+	maxSmallCalls = 1024
+	slotTimeout   = 3 * time.Second
+)
+
+// signal wakes every goroutine that waits for a change. The zero value allocates nothing.
+type signal struct {
+	mutex   sync.Mutex
+	channel chan struct{}
+}
+
+// getChannel returns a channel that the next broadcast closes. Call it before testing the condition.
+func (s *signal) getChannel() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.channel == nil {
+		s.channel = make(chan struct{})
+	}
+	return s.channel
+}
+
+func (s *signal) broadcast() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.channel != nil {
+		close(s.channel)
+		s.channel = nil
+	}
+}
+
+// newLatch returns a channel and an idempotent function that closes it.
+func newLatch() (chan struct{}, func()) {
+	channel := make(chan struct{})
+	return channel, sync.OnceFunc(func() { close(channel) })
+}
+
+// runParallel calls work for each index below count, at most limit at once, and cancels the rest at
+// the first error.
+func runParallel(ctx context.Context, count, limit int, work func(ctx context.Context, index int) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(limit)
+	for index := range count {
+		calls.Go(func() error { return work(ctx, index) })
+	}
+	return calls.Wait()
+}
+
+// contextMutex is a mutex that may be held across network calls, because a waiter can cancel.
+type contextMutex struct {
+	mutex sync.Mutex
+	// released is nil while the mutex is free.
+	released chan struct{}
+}
+
+func (m *contextMutex) lock(ctx context.Context) error {
+	for {
+		released := m.tryLock()
+		if released == nil {
+			return nil
+		}
+		if err := waitForChannel(ctx, released); err != nil {
+			return err
+		}
+	}
+}
+
+// tryLock returns nil if it acquired m, and otherwise a channel that the holder's unlock closes.
+func (m *contextMutex) tryLock() <-chan struct{} {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	released := m.released
+	if released == nil {
+		m.released = make(chan struct{})
+	}
+	return released
+}
+
+func (m *contextMutex) unlock() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	close(m.released)
+	m.released = nil
+}
+
+// requestWindow bounds the total weight of concurrent requests.
+type requestWindow struct{ *semaphore.Weighted }
+
+func newRequestWindow(capacity int64) requestWindow {
+	return requestWindow{semaphore.NewWeighted(capacity)}
+}
+
+// acquire takes weight and then calls each of waits. release returns the weight and is idempotent. It
+// is also returned after slotTimeout, so that requests to an unavailable shard do not block the others.
+func (w requestWindow) acquire(ctx context.Context, weight int64, waits ...func() error) (release func(), err error) {
+	if w.Acquire(ctx, weight) != nil {
+		return nil, context.Cause(ctx)
+	}
+	for _, wait := range waits {
+		if err := wait(); err != nil {
+			w.Release(weight)
+			return nil, err
+		}
+	}
+	timer := time.AfterFunc(slotTimeout, func() { w.Release(weight) })
+	return func() {
+		if timer.Stop() {
+			w.Release(weight)
+		}
+	}, nil
+}
+
+func waitForChannel[T any](ctx context.Context, channel <-chan T) error {
+	select {
+	case <-channel:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,283 @@
+package deviceengine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvel.example/korvel/credential"
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/backoff"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	maxRetryDelay      = 5 * time.Second
+	subscribeBatchSize = 1024
+	// maxBackgroundBytes bounds the background replies in flight, behind which a refresh would wait.
+	maxBackgroundBytes = 2 << 20
+	// maxMissedRecordBytes bounds the records that one subscription request brings after a change of
+	// node. The first of an online period asks for none, because a revocation may be waiting for the link.
+	maxMissedRecordBytes = 1 << 20
+	// headsTimeout bounds how long a refresh waits to learn the groups' heads after connecting.
+	headsTimeout = 500 * time.Millisecond
+)
+
+// connection is one online period of a Device. All background goroutines belong to it.
+type connection struct {
+	session *transport.Session
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	// headsKnown is closed once the first subscription has reported which groups are behind.
+	// accountKnown is closed after the first account sync.
+	headsKnown, accountKnown         chan struct{}
+	markHeadsKnown, markAccountKnown func()
+	hasResumed                       atomic.Bool
+	maintenanceTimer                 *time.Timer
+	backgroundWindow                 requestWindow
+	refreshWindows                   refreshWindows
+
+	// mutex orders addWork before the Wait that follows close.
+	mutex      sync.RWMutex
+	goroutines sync.WaitGroup
+}
+
+// addWork makes Disconnect wait for a call of c.goroutines.Done. It returns false if c is closed.
+func (c *connection) addWork() bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if c.ctx.Err() != nil {
+		return false
+	}
+	c.goroutines.Add(1)
+	return true
+}
+
+// spawn runs work in a goroutine, unless c is closed.
+func (c *connection) spawn(work func()) bool {
+	if !c.addWork() {
+		return false
+	}
+	go func() {
+		defer c.goroutines.Done()
+		work()
+	}()
+	return true
+}
+
+func (c *connection) close(cause error) {
+	c.mutex.Lock()
+	c.cancel(cause)
+	c.mutex.Unlock()
+	c.session.Close()
+	c.maintenanceTimer.Stop()
+	c.markHeadsKnown()
+	c.markAccountKnown()
+}
+
+// Connect resumes work after Disconnect. It does not wait for the network.
+func (d *Device) Connect() {
+	d.lifecycleMutex.Lock()
+	defer d.lifecycleMutex.Unlock()
+	if d.connection.Load() != nil || d.Err() != nil {
+		return
+	}
+	c := &connection{
+		backgroundWindow: newRequestWindow(maxBackgroundBytes),
+		refreshWindows:   newRefreshWindows(),
+	}
+	c.headsKnown, c.markHeadsKnown = newLatch()
+	c.accountKnown, c.markAccountKnown = newLatch()
+	c.maintenanceTimer = time.AfterFunc(math.MaxInt64, func() { d.scheduleTask(&d.maintenanceTask, d.runMaintenance) })
+	c.ctx, c.cancel = context.WithCancelCause(d.ctx)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.session = d.config.Client.OpenSession(d.User(), d.key, transport.Handler{
+		Connected: func(hello *korvelv1.Hello, response *korvelv1.AuthenticateResponse) {
+			if response.GetState() == korvelv1.Device_ACTIVE && d.isEnrolled.Load() {
+				c.spawn(func() { d.resume(c, hello) })
+			}
+		},
+		GroupUpdate:   d.handleGroupUpdate,
+		AccountUpdate: d.account.handlePush,
+		Ended:         func(err error) { d.stop(translateError(err)) },
+	})
+	d.connection.Store(c)
+}
+
+// Disconnect closes the session and ends all background work. The state is kept.
+func (d *Device) Disconnect() {
+	d.lifecycleMutex.Lock()
+	defer d.lifecycleMutex.Unlock()
+	if c := d.connection.Swap(nil); c != nil {
+		c.close(ErrOffline)
+		c.goroutines.Wait()
+	}
+}
+
+// SetClient replaces Config.Client for the next Connect. The device must be disconnected.
+func (d *Device) SetClient(client *transport.Client) error {
+	d.lifecycleMutex.Lock()
+	defer d.lifecycleMutex.Unlock()
+	if client == nil || d.connection.Load() != nil {
+		return fmt.Errorf("%w: SetClient needs a client and a disconnected device", ErrInvalidArgument)
+	}
+	d.config.Client = client
+	return nil
+}
+
+// resume follows each authentication. Push is soft state, so every head is compared again.
+func (d *Device) resume(c *connection, hello *korvelv1.Hello) {
+	if err := d.account.applyHello(hello); err != nil {
+		d.config.Logger.Warn("applying Hello failed", "error", err)
+	}
+	d.account.requestSync()
+	d.scheduleMaintenance()
+	groups := d.getGroups()
+	timer := time.AfterFunc(headsTimeout, c.markHeadsKnown)
+	defer timer.Stop()
+	d.scheduleGroups()
+	var maxRecordBytes uint32
+	if c.hasResumed.Swap(true) {
+		maxRecordBytes = maxMissedRecordBytes
+	}
+	d.subscribeWithRecords(c.ctx, groups, maxRecordBytes)
+	c.markHeadsKnown()
+}
+
+func (d *Device) subscribe(ctx context.Context, groups []*group) {
+	d.subscribeWithRecords(ctx, groups, 0)
+}
+
+func (d *Device) subscribeWithRecords(ctx context.Context, groups []*group, maxRecordBytes uint32) {
+	var cursors []*korvelv1.GroupCursor
+	for _, g := range groups {
+		if view := g.getView(); view.isMember() {
+			cursors = append(cursors, &korvelv1.GroupCursor{GroupId: g.id[:], Sequence: view.head})
+		}
+	}
+	var calls sync.WaitGroup
+	for batch := range slices.Chunk(cursors, subscribeBatchSize) {
+		request := &korvelv1.Request{Body: &korvelv1.Request_Subscribe{Subscribe: &korvelv1.SubscribeRequest{Groups: batch, MaxRecordBytes: maxRecordBytes}}}
+		calls.Go(func() {
+			d.retry(ctx, func(ctx context.Context) error {
+				_, err := d.call(ctx, request)
+				return err
+			})
+		})
+	}
+	calls.Wait()
+}
+
+func (d *Device) handleGroupUpdate(update *korvelv1.GroupUpdate) {
+	if len(update.GroupId) != len(GroupID{}) {
+		return
+	}
+	if g := d.findGroup(GroupID(update.GroupId)); g != nil {
+		g.enqueue(update.HeadSequence, update.Records, maxPushedRecords)
+		if g.shareCommits(update.Records) {
+			// The devices that the commit adds need its tree now, not after the backlog of handshakes.
+			d.scheduleTask(&g.followTask, g.followLog)
+		}
+		g.schedule()
+	}
+}
+
+func (d *Device) getConnection() (*connection, error) {
+	if err := d.Err(); err != nil {
+		return nil, err
+	}
+	if c := d.connection.Load(); c != nil {
+		return c, nil
+	}
+	return nil, ErrOffline
+}
+
+// call sends request and retries it until it is answered, ctx ends or the device disconnects.
+func (d *Device) call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
+	c, err := d.getConnection()
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.session.Call(ctx, request)
+	if err == nil {
+		return response, nil
+	}
+	err = translateError(err)
+	if errors.Is(err, ErrRevoked) {
+		d.stop(err)
+	} else if c.ctx.Err() != nil {
+		err = errors.Join(err, context.Cause(c.ctx))
+	}
+	return nil, err
+}
+
+// task is background work that runs in at most one goroutine, and in none while idle.
+type task struct {
+	requestCount atomic.Int32
+}
+
+// scheduleTask makes step run until it succeeds, starting after this call. It does not block, and
+// does nothing while the device is offline.
+func (d *Device) scheduleTask(t *task, step func(context.Context) error) {
+	if t.requestCount.Add(1) > 1 {
+		return
+	}
+	for {
+		c := d.connection.Load()
+		if c != nil && c.spawn(func() { d.runTask(c.ctx, t, step) }) {
+			return
+		}
+		// A request that a newer connection made meanwhile must not be dropped.
+		if count := t.requestCount.Load(); d.connection.Load() == c && t.requestCount.CompareAndSwap(count, 0) {
+			return
+		}
+	}
+}
+
+func (d *Device) runTask(ctx context.Context, t *task, step func(context.Context) error) {
+	for {
+		count := t.requestCount.Load()
+		d.retry(ctx, step)
+		if t.requestCount.CompareAndSwap(count, 0) {
+			return
+		}
+	}
+}
+
+// retry calls step, with backoff, until it succeeds or ctx ends.
+func (d *Device) retry(ctx context.Context, step func(context.Context) error) {
+	for failureCount := 0; backoff.Sleep(ctx, backoff.ComputeDelay(failureCount, maxRetryDelay)) == nil; failureCount++ {
+		err := step(ctx)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		d.config.Logger.Warn("background work failed", "user", d.User(), "failure_count", failureCount+1, "error", err)
+		if failureCount == 0 && errors.Is(err, credential.ErrUnknownIssuer) {
+			// The next Hello lists the rotated issuer key.
+			d.config.Client.Reconnect()
+		}
+	}
+}
+
+// runDeferred calls work once it does not compete with a refresh for the link, with bounded
+// concurrency and a bounded write queue.
+func (d *Device) runDeferred(ctx context.Context, expectedBytes int64, work func(context.Context) error) error {
+	c, err := d.getConnection()
+	if err != nil {
+		return err
+	}
+	release, err := c.backgroundWindow.acquire(ctx, expectedBytes, func() error {
+		return errors.Join(waitForChannel(ctx, c.accountKnown), d.refresher.waitUntilIdle(ctx), d.writer.WaitForCapacity(ctx))
+	})
+	if err != nil {
+		return err
+	}
+	defer release()
+	return work(ctx)
+}

@@ -1,0 +1,176 @@
+package deviceengine
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"korvel.example/korvel/internal/deviceengine/storepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// Enrol creates the account of config.User with this as its first device. When it returns, other
+// users can add the user to groups. After a failure or crash, call it again with the same store.
+func Enrol(ctx context.Context, config Config) (*Device, error) {
+	return foundInnerGroup(ctx, config, false)
+}
+
+// Recover is Enrol for a user who has lost every device. It revokes them all, and resyncs each of
+// the user's groups in the background. Earlier messages are reported as gaps.
+func Recover(ctx context.Context, config Config) (*Device, error) {
+	return foundInnerGroup(ctx, config, true)
+}
+
+func foundInnerGroup(ctx context.Context, config Config, isRecovery bool) (*Device, error) {
+	d, err := connectUnenrolled(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if err = d.submitEnrolment(ctx, isRecovery); err == nil {
+		err = errors.Join(d.fillPool(ctx), d.writer.Flush(ctx))
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+// connectUnenrolled returns a connected device with a new key, or with that of an interrupted attempt.
+func connectUnenrolled(ctx context.Context, config Config) (*Device, error) {
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
+	} else if config.User == "" {
+		return nil, fmt.Errorf("%w: Config.User is empty", ErrInvalidArgument)
+	}
+	stored, err := readAccount(config.Store)
+	if err != nil {
+		return nil, err
+	} else if len(stored.GetInnerGroup()) > 0 {
+		return nil, fmt.Errorf("%w: the store holds a device of user %q", ErrAlreadyEnrolled, stored.User)
+	} else if stored.GetUser() != config.User {
+		stored = &storepb.Account{FormatVersion: storeFormatVersion, User: config.User, DeviceKeySeed: generateRandomBytes(ed25519.SeedSize)}
+	}
+	stored.DeviceName = config.Name
+	d := newDevice(config, stored)
+	d.Connect()
+	hello, err := d.connection.Load().session.WaitForHello(ctx)
+	if err == nil {
+		err = d.account.applyHello(hello)
+	}
+	if err != nil {
+		return nil, errors.Join(translateError(err), d.Close())
+	}
+	return d, nil
+}
+
+func generateRandomBytes(count int) []byte {
+	output := make([]byte, count)
+	rand.Read(output)
+	return output
+}
+
+// callWithSignIn sends the request that build makes from a fresh token for action on subject. It
+// signs in again if the account's revocation count is not the known one.
+func (d *Device) callWithSignIn(ctx context.Context, action korvelv1.SignIn_Action, subject ID, build func(*korvelv1.SignIn) *korvelv1.Request) (response *korvelv1.Response, err error) {
+	err = d.useSignIn(ctx, action, subject, func(signIn *korvelv1.SignIn) (err error) {
+		if err = d.writer.Flush(ctx); err == nil {
+			response, err = d.account.call(ctx, build(signIn))
+		}
+		return err
+	})
+	return response, err
+}
+
+func (d *Device) useSignIn(ctx context.Context, action korvelv1.SignIn_Action, subject ID, use func(*korvelv1.SignIn) error) (err error) {
+	if d.config.SignIn == nil {
+		return fmt.Errorf("%w: Config.SignIn is nil", ErrInvalidArgument)
+	}
+	for revocationCount := d.account.revocationCount.Load(); ; {
+		signIn := &korvelv1.SignIn{RevocationCount: revocationCount, Salt: generateRandomBytes(16)}
+		if signIn.IdToken, err = d.config.SignIn(ctx, korvelv1.ComputeSignInNonce(action, subject[:], revocationCount, signIn.Salt)); err != nil {
+			return fmt.Errorf("signing in: %w", err)
+		}
+		err = use(signIn)
+		refusal, _ := errors.AsType[*korvelv1.Error](err)
+		if refusal.GetCode() != korvelv1.Error_STALE_SIGN_IN || refusal.RevocationCount <= revocationCount {
+			return err
+		}
+		revocationCount = refusal.RevocationCount
+	}
+}
+
+func (d *Device) submitEnrolment(ctx context.Context, isRecovery bool) error {
+	creation, err := d.account.prepareCreation()
+	if err != nil {
+		return err
+	}
+	tree, err := creation.Inner.Group().Tree().Marshal()
+	if err != nil {
+		return err
+	}
+	action := korvelv1.SignIn_ENROL
+	if isRecovery {
+		action = korvelv1.SignIn_RECOVER
+	}
+	response, err := d.callWithSignIn(ctx, action, d.ID(), func(signIn *korvelv1.SignIn) *korvelv1.Request {
+		return &korvelv1.Request{Body: &korvelv1.Request_Enrol{Enrol: &korvelv1.EnrolRequest{
+			SignIn: signIn, DeviceName: d.config.Name, GroupInfo: creation.GroupInfo.Marshal(), Tree: tree,
+			Credential: buildCredentialRequest(creation.Epoch), Recover: isRecovery,
+		}}}
+	})
+	if hasCode(err, korvelv1.Error_ALREADY_EXISTS) {
+		return fmt.Errorf("%w: %w", ErrAlreadyEnrolled, err)
+	} else if err != nil {
+		return err
+	}
+	records := response.GetAccount().GetRecords()
+	if len(records) == 0 {
+		return fmt.Errorf("%w: no INNER_CREATION record", errInvalidResponse)
+	}
+	record := records[len(records)-1]
+	return d.activate(creation, record, record.Sequence)
+}
+
+// prepareCreation returns a new inner group, or the one that an interrupted attempt may have sent.
+func (a *account) prepareCreation() (creation *virtualclient.Transition, err error) {
+	err = a.update(func() (err error) {
+		if len(a.stored.PendingTransition) > 0 {
+			creation, err = virtualclient.ParseTransition(a.stored.PendingTransition)
+		} else if creation, err = virtualclient.CreateInnerGroup(generateRandomBytes(korvelv1.GroupIDBytes), a.device.key); err == nil {
+			a.stored.PendingTransition, err = creation.Marshal()
+		}
+		return err
+	})
+	return creation, err
+}
+
+// activate enters the device's first inner epoch, which record started, and follows the account's
+// log after sequence.
+func (d *Device) activate(transition *virtualclient.Transition, record *korvelv1.AccountRecord, sequence uint64) error {
+	a := d.account
+	if len(record.GetCredential()) == 0 {
+		return fmt.Errorf("%w: account record %d has no credential", errInvalidResponse, record.GetSequence())
+	}
+	c, err := d.getConnection()
+	if err != nil {
+		return err
+	}
+	err = a.update(func() error {
+		if err := a.adoptTransition(transition, record); err != nil {
+			return err
+		}
+		a.stored.Sequence, a.stored.RevocationCount, a.stored.JoinRequest = sequence, a.credential.RevocationCount, nil
+		if record.Kind == korvelv1.AccountRecord_INNER_CREATION {
+			a.stored.RecoveryCount = a.credential.RevocationCount
+		}
+		d.markEnrolled()
+		return nil
+	})
+	if err == nil {
+		c.session.Reauthenticate()
+	}
+	return err
+}

@@ -1,0 +1,244 @@
+package deviceengine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/deviceengine/persist"
+	"korvel.example/korvel/internal/deviceengine/storepb"
+)
+
+// EventKind says what an Event reports.
+type EventKind uint8
+
+const (
+	// EventMessage is an application message of another member or of a sibling. A device does not
+	// receive its own messages.
+	EventMessage EventKind = iota + 1
+	// EventGap reports that the records from Sequence to LastSequence cannot be read (P7).
+	EventGap
+	// EventJoined reports that this device reads the group after Sequence.
+	EventJoined
+	// EventRemoved reports that the user's leaf was removed.
+	EventRemoved
+	// EventMalformedCommit reports a commit of Sender that this device cannot process. The
+	// device recovers by itself.
+	EventMalformedCommit
+)
+
+var eventKindNames = map[EventKind]string{
+	EventMessage: "message", EventGap: "gap", EventJoined: "joined", EventRemoved: "removed", EventMalformedCommit: "malformed_commit",
+}
+
+// String returns the kind's name in snake case.
+func (k EventKind) String() string { return eventKindNames[k] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k EventKind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// Event is an item for the application. The events of a group are in log order.
+type Event struct {
+	Kind  EventKind
+	Group GroupID
+	// Sequence is the position in the group's log, and Epoch the epoch in which the record was sent.
+	Sequence, Epoch uint64
+	// LastSequence is the inclusive end of an EventGap.
+	LastSequence uint64
+	Sender       string
+	Plaintext    []byte
+
+	inboxIndex uint64
+}
+
+// ObservationKind says what an Observation reports.
+type ObservationKind uint8
+
+const (
+	// ObservedCommitAttempt precedes the submission of a new commit or Update proposal.
+	ObservedCommitAttempt ObservationKind = iota + 1
+	// ObservedCommit follows the application of any member's commit.
+	ObservedCommit
+	// ObservedJoin follows a join. Epoch is the epoch that was joined.
+	ObservedJoin
+	// ObservedGeneration reports that the device took an operation generation.
+	ObservedGeneration
+)
+
+// Observation is one protocol step, for recording histories. Its slices must not be modified.
+type Observation struct {
+	Kind  ObservationKind
+	Group GroupID
+	// Epoch is the epoch in which Commit was sent. Sequence is zero in an attempt.
+	Sequence, Epoch uint64
+	Sender          string
+	// Commit is the MLSMessage, and EpochAuthenticator belongs to the epoch that it starts.
+	Commit, EpochAuthenticator []byte
+	// Refresh reports that Commit raises the revocation count of this user's leaf.
+	Refresh, External bool
+
+	// EpochID, OperationType and Generation are set with ObservedGeneration.
+	EpochID       []byte
+	OperationType uint8
+	Generation    uint32
+}
+
+func (d *Device) observe(observation Observation) {
+	if d.config.Observe != nil {
+		d.config.Observe(observation)
+	}
+}
+
+// inbox queues the events that Receive has not returned. With a store, their content is only there.
+type inbox struct {
+	changed   signal
+	mutex     sync.Mutex
+	entries   []inboxEntry
+	lastIndex uint64
+}
+
+type inboxEntry struct {
+	index uint64
+	batch *persist.Batch
+	event *Event
+}
+
+func formatInboxKey(index uint64) string {
+	return fmt.Sprintf("%s%016x", inboxPrefix, index)
+}
+
+func (i *inbox) load(source store.Store) error {
+	err := source.Scan(inboxPrefix, func(key string, _ []byte) error {
+		index, err := strconv.ParseUint(strings.TrimPrefix(key, inboxPrefix), 16, 64)
+		i.entries, i.lastIndex = append(i.entries, inboxEntry{index: index}), max(i.lastIndex, index)
+		return err
+	})
+	slices.SortFunc(i.entries, func(a, b inboxEntry) int { return cmp.Compare(a.index, b.index) })
+	return err
+}
+
+// publish stores changes and events in one transaction, and hands the events to the application.
+func (d *Device) publish(changes []store.Change, events []Event) {
+	if handle := d.config.HandleEvent; handle != nil {
+		for _, event := range events {
+			handle(event)
+		}
+		events = nil
+	}
+	if len(changes)+len(events) == 0 {
+		return
+	}
+	d.inbox.mutex.Lock()
+	defer d.inbox.mutex.Unlock()
+	var batch *persist.Batch
+	if d.writer != nil {
+		for offset, event := range events {
+			changes = append(changes, encodeChange(formatInboxKey(d.inbox.lastIndex+1+uint64(offset)), &storepb.Event{
+				Kind: uint32(event.Kind), GroupId: event.Group[:], Sequence: event.Sequence, LastSequence: event.LastSequence,
+				Epoch: event.Epoch, Sender: event.Sender, Plaintext: event.Plaintext,
+			}))
+		}
+		batch = d.writer.Enqueue(changes)
+	}
+	for offset := range events {
+		d.inbox.lastIndex++
+		entry := inboxEntry{index: d.inbox.lastIndex, batch: batch}
+		if d.writer == nil {
+			entry.event = &events[offset]
+		}
+		d.inbox.entries = append(d.inbox.entries, entry)
+		d.inbox.changed.broadcast()
+	}
+}
+
+// Receive waits for the next event. An event is returned only once it is durable together with the
+// state that decrypted it, and is returned again after a restart until it is acknowledged. ctx
+// ends only the wait on an empty inbox, so calls with a cancelled ctx drain the inbox.
+func (d *Device) Receive(ctx context.Context) (Event, error) {
+	for {
+		changed := d.inbox.changed.getChannel()
+		entry, isFound := d.inbox.peek()
+		if err := d.Err(); err != nil && (!isFound || errors.Is(err, ErrClosed)) {
+			return Event{}, err
+		}
+		if isFound {
+			event, err := d.readEvent(entry)
+			if d.inbox.finishRead(entry, err == nil) {
+				return event, err
+			}
+			continue
+		}
+		select {
+		case <-changed:
+		case <-d.ctx.Done():
+		case <-ctx.Done():
+			return Event{}, context.Cause(ctx)
+		}
+	}
+}
+
+func (i *inbox) peek() (entry inboxEntry, isFound bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if len(i.entries) == 0 {
+		return inboxEntry{}, false
+	}
+	return i.entries[0], true
+}
+
+// finishRead removes entry if it was read. It returns false if a concurrent Receive took entry.
+func (i *inbox) finishRead(entry inboxEntry, wasRead bool) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	isFirst := len(i.entries) > 0 && i.entries[0].index == entry.index
+	if isFirst && wasRead {
+		i.entries[0] = inboxEntry{}
+		i.entries = i.entries[1:]
+	}
+	return isFirst
+}
+
+func (d *Device) readEvent(entry inboxEntry) (Event, error) {
+	if entry.event != nil {
+		return *entry.event, nil
+	}
+	if err := entry.batch.Wait(context.Background()); err != nil {
+		return Event{}, err
+	}
+	value, err := d.writer.Get(formatInboxKey(entry.index))
+	if err != nil {
+		return Event{}, err
+	}
+	var stored storepb.Event
+	if err := stored.UnmarshalVT(value); err != nil {
+		return Event{}, fmt.Errorf("%w: decoding inbox entry %d: %w", ErrStorage, entry.index, err)
+	}
+	event := Event{
+		Kind: EventKind(stored.Kind), Sequence: stored.Sequence, LastSequence: stored.LastSequence, Epoch: stored.Epoch,
+		Sender: stored.Sender, Plaintext: stored.Plaintext, inboxIndex: entry.index,
+	}
+	copy(event.Group[:], stored.GroupId)
+	return event, nil
+}
+
+// Acknowledge durably deletes events, which Receive returned, from the inbox. One call costs one
+// disk synchronisation, whatever the number of events.
+func (d *Device) Acknowledge(events ...Event) error {
+	if err := d.Err(); errors.Is(err, ErrClosed) {
+		return err
+	}
+	if d.writer == nil {
+		return nil
+	}
+	changes := make([]store.Change, len(events))
+	for index, event := range events {
+		changes[index].Key = formatInboxKey(event.inboxIndex)
+	}
+	return d.writer.Enqueue(changes).Wait(context.Background())
+}

@@ -1,0 +1,252 @@
+package deviceengine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	// backgroundFetchBytes keeps the replies in flight small, since a refresh may start at any time.
+	backgroundFetchBytes = 32 << 10
+	foregroundFetchBytes = 1 << 20
+	// These estimates weigh background requests against maxBackgroundBytes.
+	estimatedRecordBytes, estimatedJoinBytes = 2 << 10, 32 << 10
+	// maxTransactionRecords bounds the time for which a transaction holds a CPU slot.
+	maxTransactionRecords = 32
+)
+
+// followLog is the background work that joins the group and applies its log.
+func (g *group) followLog(ctx context.Context) (err error) {
+	for fetchBytes := uint32(backgroundFetchBytes); err == nil; {
+		switch view := g.getView(); {
+		case len(g.getApplicableRecords()) > 0:
+			err = g.applyQueue(ctx)
+		case view.needsRecords() && !g.isRefreshing.Load():
+			expectedBytes := min(int64(fetchBytes), int64(min(view.head-view.sequence, math.MaxUint32))*estimatedRecordBytes)
+			err = g.device.runDeferred(ctx, expectedBytes, func(ctx context.Context) error {
+				if !g.getView().needsRecords() || g.isRefreshing.Load() || len(g.getApplicableRecords()) > 0 {
+					return nil
+				}
+				return g.obtainRecords(ctx, fetchBytes)
+			})
+			fetchBytes = min(2*fetchBytes, foregroundFetchBytes/4)
+		case view.needsJoin():
+			err = g.device.runDeferred(ctx, estimatedJoinBytes, g.join)
+		case view.needsRemoval():
+			err = g.update((*transaction).applyIndexedRemoval)
+		default:
+			g.schedule()
+			return nil
+		}
+	}
+	return err
+}
+
+func (t *transaction) applyIndexedRemoval() error {
+	if view := t.group.getView(); view.needsRemoval() {
+		t.reportGap(view.membership.Sequence - 1)
+		t.status, t.sequence = statusRemoved, max(t.sequence, view.membership.Sequence)
+		t.addEvent(EventRemoved, &korvelv1.Record{Sequence: t.sequence}, nil)
+	}
+	return nil
+}
+
+// submitQueue has the queued records that continue the log applied in a CPU slot, with no goroutine
+// waiting for that. It returns false if followLog is needed instead or is already running.
+func (g *group) submitQueue() bool {
+	records, c := g.getApplicableRecords(), g.device.connection.Load()
+	if len(records) == 0 || c == nil || c.ctx.Err() != nil || g.followTask.requestCount.Load() > 0 {
+		return false
+	}
+	level := priorityHandshakes
+	// Records that were not pushed may be messages, and are fetched only after the queue is applied.
+	isIncomplete := g.getView().head > records[len(records)-1].Sequence
+	if isIncomplete || slices.ContainsFunc(records, func(record *korvelv1.Record) bool { return record.Kind == korvelv1.Record_MESSAGE }) {
+		level = priorityMessages
+	}
+	if bit := uint32(1) << level; g.submittedLevels.Or(bit)&bit == 0 {
+		g.device.config.Shared.limiter.submit(level, func() { g.applySubmittedQueue(c, bit) })
+	}
+	return true
+}
+
+func (g *group) applySubmittedQueue(c *connection, levelBit uint32) {
+	var err error
+	if c.addWork() {
+		err = g.updateActive(func(t *transaction) error { return t.applyQueuedRecords(0) })
+		c.goroutines.Done()
+	}
+	if g.submittedLevels.And(^levelBit); err != nil {
+		g.device.scheduleTask(&g.followTask, g.followLog)
+	} else {
+		g.schedule()
+	}
+}
+
+// applyQueue applies some of the queued records that continue the log.
+func (g *group) applyQueue(ctx context.Context) error {
+	// The account was synced after the records up to checkedHead were written.
+	var checkedHead uint64
+	for {
+		err := g.compute(ctx, func(t *transaction) error { return t.applyQueuedRecords(checkedHead) })
+		if errors.Is(err, errNotActive) {
+			return nil
+		} else if !errors.Is(err, errAccountBehind) {
+			return err
+		}
+		checkedHead = g.getView().head
+		if err := g.device.account.syncEpochs(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (t *transaction) applyQueuedRecords(checkedHead uint64) error {
+	records := t.group.getApplicableRecords()
+	for _, record := range records[:min(len(records), maxTransactionRecords)] {
+		if err := t.applyRecord(record, record.Sequence <= checkedHead); err != nil || t.status != statusActive {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchRecords queues the next records of the log, and reports those that are gone as a gap.
+func (g *group) fetchRecords(ctx context.Context, maxBytes uint32) error {
+	view := g.getView()
+	request := &korvelv1.FetchRequest{AfterSequence: view.sequence, MaxBytes: maxBytes}
+	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+	isRefused := errors.Is(err, ErrNotMember)
+	if err != nil && !isRefused {
+		return err
+	}
+	fetched := response.GetFetch()
+	records, lastMissing := fetched.GetRecords(), fetched.GetHeadSequence()
+	if len(records) > 0 {
+		if records[0].Sequence <= view.sequence {
+			return fmt.Errorf("%w: fetch after sequence %d returned sequence %d", errInvalidResponse, view.sequence, records[0].Sequence)
+		}
+		lastMissing = records[0].Sequence - 1
+	}
+	if isRefused || lastMissing > view.sequence {
+		err := g.updateActive(func(t *transaction) error {
+			if t.sequence != view.sequence {
+				return nil
+			}
+			t.reportGap(lastMissing)
+			if isRefused || len(records) == 0 && fetched.Epoch > t.epoch {
+				t.dropState(statusLost, 0)
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errNotActive) {
+			return err
+		}
+	}
+	g.shareCommits(records)
+	g.enqueue(fetched.GetHeadSequence(), records, math.MaxInt)
+	if len(records) == 0 && !isRefused && lastMissing < view.head {
+		return fmt.Errorf("%w: head of group %s is %d, but sequence %d exists", errInvalidResponse, g.id, lastMissing, view.head)
+	}
+	return nil
+}
+
+// catchUp applies the log up to the head that is known now, or until the state is dropped.
+func (g *group) catchUp(ctx context.Context) (err error) {
+	target := g.getView().head
+	for view := g.getView(); err == nil && view.status == statusActive && view.sequence < target; view = g.getView() {
+		if len(g.getApplicableRecords()) > 0 {
+			err = g.applyQueue(ctx)
+		} else if g.getView().sequence == view.sequence {
+			err = g.fetchRecords(ctx, foregroundFetchBytes)
+		}
+	}
+	return err
+}
+
+// ensureCurrent makes the group active and applies the known log. If necessary it joins, waits for a
+// repair or resyncs.
+func (g *group) ensureCurrent(ctx context.Context) error {
+	return g.activateState(ctx, !g.device.config.Hooks.DisableRefresh)
+}
+
+// ensureCurrentWithoutRepair is ensureCurrent for the device that repairs the group.
+func (g *group) ensureCurrentWithoutRepair(ctx context.Context) error {
+	return g.activateState(ctx, false)
+}
+
+func (g *group) activateState(ctx context.Context, mayAwaitRepair bool) error {
+	var conflict *korvelv1.Conflict
+	for attemptCount := 0; ; attemptCount++ {
+		if err := g.join(ctx); err != nil {
+			return err
+		}
+		if err := g.catchUp(ctx); err != nil {
+			return err
+		}
+		if view := g.getView(); mayAwaitRepair && view.awaitsRepair() {
+			if err := g.awaitRepair(ctx); err != nil {
+				return err
+			}
+			// Only a later malformed commit is a reason to wait again.
+			current := g.getView()
+			mayAwaitRepair = !current.awaitsRepair() || current.lockoutEpoch > view.lockoutEpoch
+			continue
+		} else if view.status == statusActive {
+			return nil
+		} else if view.status == statusLost && view.needsJoin() {
+			continue
+		} else if view.status != statusLost {
+			if err := g.device.account.sync(ctx); err != nil {
+				return err
+			}
+			if view = g.getView(); view.needsJoin() {
+				continue
+			} else if !view.isMember() {
+				return &missingLeafError{g.device.User(), g.id}
+			}
+		}
+		if err := waitBeforeResync(ctx, conflict, attemptCount); err != nil {
+			return err
+		}
+		result, err := g.attemptResync(ctx)
+		if conflict = result.conflict; err != nil {
+			return err
+		}
+	}
+}
+
+// compareHead reads the service's head, with at most one record, and reports whether the group is
+// active and has applied it.
+func (g *group) compareHead(ctx context.Context) (isCurrent bool, err error) {
+	if g.getView().status != statusActive {
+		return false, nil
+	}
+	defer g.schedule()
+	if err := g.fetchRecords(ctx, 1); err != nil {
+		return false, err
+	}
+	g.updateView(func(view *groupView) {
+		view.isUnverified, isCurrent = false, view.status == statusActive && !view.needsRecords()
+	})
+	return isCurrent, nil
+}
+
+// sync is ensureCurrent for the service's head.
+func (g *group) sync(ctx context.Context) error {
+	if err := g.join(ctx); err != nil {
+		return err
+	}
+	if g.getView().status == statusActive {
+		if err := g.fetchRecords(ctx, foregroundFetchBytes); err != nil {
+			return err
+		}
+	}
+	g.updateView(func(view *groupView) { view.isUnverified = false })
+	return g.ensureCurrent(ctx)
+}

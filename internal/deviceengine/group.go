@@ -1,0 +1,297 @@
+package deviceengine
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// GroupID identifies a group.
+type GroupID [korvelv1.GroupIDBytes]byte
+
+// NewGroupID returns a random GroupID.
+func NewGroupID() (id GroupID) {
+	rand.Read(id[:])
+	return id
+}
+
+// ParseGroupID decodes the result of GroupID.String.
+func ParseGroupID(text string) (GroupID, error) {
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != korvelv1.GroupIDBytes {
+		return GroupID{}, fmt.Errorf("%w: group ID %q is not %d hexadecimal digits", ErrInvalidArgument, text, 2*korvelv1.GroupIDBytes)
+	}
+	return GroupID(decoded), nil
+}
+
+// String returns id in hexadecimal.
+func (id GroupID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id GroupID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *GroupID) UnmarshalText(text []byte) (err error) {
+	*id, err = ParseGroupID(string(text))
+	return err
+}
+
+// maxPushedRecords bounds a group's queue of pushed records. The rest is fetched.
+const maxPushedRecords = 256
+
+// groupStatus values are stored.
+type groupStatus uint8
+
+const (
+	// statusNew: the device has never held the group's secrets.
+	statusNew groupStatus = iota
+	statusActive
+	// statusLost: the user has a leaf whose secrets the device cannot compute.
+	statusLost
+	statusRemoved
+)
+
+// progress is the device's position in a group's log.
+type progress struct {
+	status      groupStatus
+	memberCount uint32
+	// sequence is the last record that was applied or reported as a gap.
+	sequence uint64
+	// epoch is the highest epoch that the device has seen.
+	epoch uint64
+	// revocationCount and credentialEpoch are those of the own leaf's credential.
+	revocationCount, credentialEpoch uint64
+	// repairTime is when a lost group resyncs, or an active group commits the service's proposals
+	// or replaces a wrong GroupInfo.
+	// updateTime is when the leaf is updated. Both are Unix milliseconds, and zero if not set.
+	repairTime, updateTime int64
+	// lockoutEpoch, if not zero, is the epoch whose leaves a malformed commit may have locked out.
+	lockoutEpoch uint64
+}
+
+// groupView is what is known about a group without loading its state.
+type groupView struct {
+	progress
+	// membership is the entry in the account's index, which may be behind or ahead of progress.
+	membership *korvelv1.Membership
+	// head is the highest sequence known to exist.
+	head uint64
+	// reportedJoin is the sequence of the latest join that the group has reported.
+	reportedJoin uint64
+	// unusableJoin is the sequence of the latest join that the device could not follow.
+	unusableJoin uint64
+	// resyncSequence and acceptedCount describe this device's accepted commits, applied or not.
+	resyncSequence, acceptedCount uint64
+	// dispatchedCount is the revocation count of this device's running refresh, or zero.
+	dispatchedCount uint64
+	// isUnverified is set from loading until the head is read, since the store may be a backup.
+	isUnverified bool
+	// isRepairing is set while this device restores the other members, and hasRepaired from then on.
+	isRepairing, hasRepaired bool
+}
+
+// isMember reports whether, as far as the device knows, the user has a leaf or may rejoin.
+func (v groupView) isMember() bool {
+	isIndexed := v.membership != nil && v.membership.State != korvelv1.Membership_REMOVED
+	switch v.status {
+	case statusActive:
+		return true
+	case statusRemoved:
+		return isIndexed && v.membership.Sequence >= v.sequence
+	default:
+		return isIndexed
+	}
+}
+
+// getLatestJoin returns the sequence of the user's latest known Welcome, creation or external commit.
+func (v groupView) getLatestJoin() uint64 {
+	return max(v.membership.GetJoinSequence(), v.resyncSequence, v.reportedJoin)
+}
+
+func (v groupView) needsJoin() bool {
+	return v.status != statusActive && v.getLatestJoin() >= v.sequence && v.getLatestJoin() > v.unusableJoin
+}
+
+// needsRemoval reports a removal that the device cannot read in the log.
+func (v groupView) needsRemoval() bool {
+	return v.status == statusLost && !v.needsJoin() && v.membership.GetState() == korvelv1.Membership_REMOVED
+}
+
+func (v groupView) isLockedOut() bool {
+	return v.status == statusLost && v.lockoutEpoch != 0
+}
+
+func (v groupView) awaitsRepair() bool {
+	return v.isLockedOut() || v.isRepairing
+}
+
+func (v groupView) needsRecords() bool {
+	return v.status == statusActive && v.head > v.sequence
+}
+
+// isStale implements I2 for the newest leaf that any source has reported.
+func (v groupView) isStale(revocationCount uint64) bool {
+	hasLeaf := v.membership.GetState() == korvelv1.Membership_MEMBER && v.isMember() ||
+		v.status == statusActive && v.membership.GetSequence() <= v.sequence
+	return hasLeaf && max(v.revocationCount, v.acceptedCount, v.membership.GetRevocationCount()) < revocationCount
+}
+
+// needsDispatch reports a stale leaf whose refresh this device has not started.
+func (v groupView) needsDispatch(revocationCount uint64) bool {
+	return v.dispatchedCount == 0 && v.isStale(revocationCount)
+}
+
+// getUpkeepTime returns when, in Unix milliseconds, the group needs a background commit.
+func (v groupView) getUpkeepTime() (dueTime int64, isNeeded bool) {
+	if v.status == statusActive {
+		dueTime = cmp.Or(v.repairTime, v.updateTime)
+		return dueTime, dueTime != 0
+	}
+	return v.repairTime, v.isMember() && !v.needsJoin()
+}
+
+// group is one outer group. While idle it has no goroutine and no timer.
+type group struct {
+	device *Device
+	id     GroupID
+
+	// commitMutex serialises this device's commits, except refreshes and repairs, which wait for nothing.
+	commitMutex, joinMutex             contextMutex
+	followTask, upkeepTask, repairTask task
+	// submittedLevels has a bit for each priority at which a job for the queue is waiting or running.
+	submittedLevels atomic.Uint32
+	// isOrdered reports that the latest refresh order contains the group. isRefreshing is set during a
+	// refresh's attempts, which fetch the records that they need.
+	isOrdered, isRefreshing atomic.Bool
+
+	// stateMutex is held during computation, never during a network call. It precedes mutex.
+	stateMutex sync.Mutex
+	state      groupState
+	isCached   bool
+	// isReused reports a use of the state since its entry in stateCache was appended.
+	isReused atomic.Bool
+
+	mutex sync.Mutex
+	view  groupView
+	// queue holds received records after view.sequence, sorted. Its elements are never overwritten.
+	queue []*korvelv1.Record
+	// timerTime is the due time of the latest upkeep timer.
+	timerTime int64
+	// lossCount counts the recent losses of the state, for the backoff between resyncs.
+	lossCount uint8
+}
+
+func (g *group) getView() groupView {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.view
+}
+
+func (g *group) updateView(update func(*groupView)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	update(&g.view)
+}
+
+// enqueue raises the head and merges records into the queue, unless that holds limit records.
+// Duplicates and any order are allowed.
+func (g *group) enqueue(head uint64, records []*korvelv1.Record, limit int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, record := range records {
+		head = max(head, record.Sequence)
+	}
+	g.view.head = max(g.view.head, head)
+	if len(records) == 0 || len(g.queue) >= limit {
+		return
+	}
+	isAscending := true
+	for _, record := range records {
+		isAscending = isAscending && (len(g.queue) == 0 || g.queue[len(g.queue)-1].Sequence < record.Sequence)
+		g.queue = append(g.queue, record)
+	}
+	if !isAscending {
+		queue := slices.Clone(g.queue)
+		slices.SortFunc(queue, func(a, b *korvelv1.Record) int { return cmp.Compare(a.Sequence, b.Sequence) })
+		g.queue = slices.CompactFunc(queue, func(a, b *korvelv1.Record) bool { return a.Sequence == b.Sequence })
+	}
+	g.trimQueue()
+}
+
+func (g *group) trimQueue() {
+	for len(g.queue) > 0 && g.queue[0].Sequence <= g.view.sequence {
+		g.queue = g.queue[1:]
+	}
+	if len(g.queue) == 0 || g.view.status != statusActive {
+		g.queue = nil
+	}
+}
+
+// getApplicableRecords returns the queued records that continue the log without a hole.
+func (g *group) getApplicableRecords() []*korvelv1.Record {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	count := 0
+	for count < len(g.queue) && g.queue[count].Sequence == g.view.sequence+1+uint64(count) {
+		count++
+	}
+	return g.queue[:count]
+}
+
+// getQueuedSequence returns the sequence that the cursor reaches without a fetch.
+func (g *group) getQueuedSequence() uint64 {
+	if records := g.getApplicableRecords(); len(records) > 0 {
+		return records[len(records)-1].Sequence
+	}
+	return g.getView().sequence
+}
+
+// schedule starts the background work that the view calls for. It does not block.
+func (g *group) schedule() {
+	d, view := g.device, g.getView()
+	if view.needsRecords() && !g.submitQueue() && !g.isRefreshing.Load() || view.needsJoin() || view.needsRemoval() {
+		d.scheduleTask(&g.followTask, g.followLog)
+	}
+	if d.config.Hooks.DisableRefresh {
+		return
+	}
+	if view.needsDispatch(d.refresher.enabledCount.Load()) {
+		if !g.isOrdered.Load() {
+			d.refresher.isOrderOutdated.Store(true)
+		}
+		d.scheduleRefreshes()
+	}
+	if dueTime, isNeeded := view.getUpkeepTime(); isNeeded {
+		g.scheduleUpkeep(dueTime)
+	}
+}
+
+func (g *group) scheduleUpkeep(dueTime int64) {
+	delay := time.Until(time.UnixMilli(dueTime))
+	if delay <= 0 && g.getView().isLockedOut() {
+		g.device.scheduleTask(&g.repairTask, g.repairGroup)
+	} else if delay <= 0 {
+		g.device.scheduleTask(&g.upkeepTask, g.runUpkeep)
+	} else if delay <= maintenanceInterval {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		if g.timerTime != dueTime {
+			g.timerTime = dueTime
+			time.AfterFunc(delay+time.Millisecond, g.schedule)
+		}
+	}
+}
+
+// call sends request for this group.
+func (g *group) call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
+	request.GroupId = g.id[:]
+	return g.device.call(ctx, request)
+}

@@ -1,0 +1,280 @@
+package deviceengine
+
+import (
+	"fmt"
+	"io"
+	"math/bits"
+	"slices"
+	"sync"
+	"weak"
+
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/deviceengine/storepb"
+	"korvel.example/korvel/mls"
+)
+
+const (
+	// maxInlineLeaves is the largest tree that is stored whole with each change.
+	maxInlineLeaves = 8
+	chunkBytes      = 16 << 10
+)
+
+// storedTree describes a tree in the store: a snapshot in chunks, which load on demand, and deltas.
+// The deltas merge like the digits of a binary counter, so after k saves a load reads O(log k) of
+// them and a save has written O(log k) paths, amortised. A storedTree is immutable.
+type storedTree struct {
+	snapshotBytes int64
+	counter       uint64
+	// versions holds the snapshot's tree, then the tree after each delta.
+	versions []treeVersion
+}
+
+type treeVersion struct {
+	tree *mls.Tree
+	// deltaBytes is the total size of the deltas that lead to tree.
+	deltaBytes int64
+}
+
+func formatTreeKey(prefix string, id GroupID, index int) string {
+	return fmt.Sprintf("%s%s/%04x", prefix, id, index)
+}
+
+func countChunks(snapshotBytes int64) int {
+	return int((snapshotBytes + chunkBytes - 1) / chunkBytes)
+}
+
+// chunkReader reads a group's snapshot. It caches chunks until the next garbage collection.
+type chunkReader struct {
+	group  *group
+	mutex  sync.Mutex
+	chunks []weak.Pointer[[]byte]
+}
+
+// ReadAt implements io.ReaderAt.
+func (r *chunkReader) ReadAt(output []byte, offset int64) (count int, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for count < len(output) {
+		index, start := (int(offset)+count)/chunkBytes, (int(offset)+count)%chunkBytes
+		if index >= len(r.chunks) {
+			return count, io.EOF
+		}
+		chunk := r.chunks[index].Value()
+		if chunk == nil {
+			value, err := r.group.device.writer.Get(formatTreeKey(chunkPrefix, r.group.id, index))
+			if err != nil {
+				return count, err
+			}
+			chunk, r.chunks[index] = &value, weak.Make(&value)
+		}
+		if start >= len(*chunk) {
+			return count, io.EOF
+		}
+		count += copy(output[count:], (*chunk)[start:])
+	}
+	return count, nil
+}
+
+// stateCache lists the groups whose state is in memory, oldest first.
+type stateCache struct {
+	mutex  sync.Mutex
+	groups []*group
+}
+
+// cacheState lists g, whose stateMutex is held, and unloads old states beyond MaxLoadedGroups.
+func (g *group) cacheState() {
+	if g.isReused.Store(g.isCached); g.isCached || g.state.mls == nil || g.device.writer == nil {
+		return
+	}
+	c := &g.device.stateCache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// Two candidates per insertion let the list shrink again after busy groups have kept it long.
+	for range min(len(c.groups)+1-g.device.config.MaxLoadedGroups, 2) {
+		c.rotateReusedGroups()
+		oldest := c.groups[0]
+		if c.groups = c.groups[1:]; !oldest.tryUnload(false) {
+			c.groups = append(c.groups, oldest)
+		}
+	}
+	g.isCached, c.groups = true, append(c.groups, g)
+}
+
+// rotateReusedGroups moves the leading groups that were used again to the end, so that a burst over
+// many groups does not evict the busy ones.
+func (c *stateCache) rotateReusedGroups() {
+	for count := 0; count < len(c.groups) && c.groups[0].isReused.Swap(false); count++ {
+		c.groups = append(c.groups[1:], c.groups[0])
+	}
+}
+
+// tryUnload frees the state unless it is in use. staysListed reports that stateCache keeps its entry.
+func (g *group) tryUnload(staysListed bool) bool {
+	if g.device.writer == nil || !g.stateMutex.TryLock() {
+		return false
+	}
+	defer g.stateMutex.Unlock()
+	if g.state.pendingCommit != nil || g.state.proposed != nil {
+		return false
+	}
+	g.state, g.isCached = groupState{}, staysListed && g.isCached
+	return true
+}
+
+// isUnloaded reports that the state is only in the store.
+func (g *group) isUnloaded() bool {
+	g.stateMutex.Lock()
+	defer g.stateMutex.Unlock()
+	return g.device.writer != nil && g.state.mls == nil
+}
+
+func (g *group) loadState() error {
+	value, err := g.device.writer.Get(statePrefix + g.id.String())
+	if err != nil {
+		return err
+	}
+	var stored storepb.GroupState
+	if err := stored.UnmarshalVT(value); err != nil {
+		return err
+	}
+	state := groupState{proposals: stored.Proposals, sentMessages: stored.SentMessages}
+	var tree *mls.Tree
+	if len(stored.InlineTree) > 0 {
+		tree, err = mls.LoadTree(g.device.mlsConfig, stored.InlineTree)
+	} else {
+		state.tree = &storedTree{snapshotBytes: stored.SnapshotBytes, counter: stored.DeltaCounter}
+		tree, err = g.loadTree(state.tree)
+	}
+	if err != nil {
+		return err
+	}
+	if state.mls, err = mls.LoadGroup(g.device.mlsConfig, stored.MlsState, tree); err == nil {
+		g.state = state
+	}
+	return err
+}
+
+// loadTree fills stored.versions and returns the newest tree.
+func (g *group) loadTree(stored *storedTree) (*mls.Tree, error) {
+	reader := &chunkReader{group: g, chunks: make([]weak.Pointer[[]byte], countChunks(stored.snapshotBytes))}
+	tree, err := mls.OpenTree(g.device.mlsConfig, reader, stored.snapshotBytes)
+	if err != nil {
+		return nil, err
+	}
+	stored.versions = []treeVersion{{tree: tree}}
+	for index := range bits.OnesCount64(stored.counter) {
+		delta, err := g.device.writer.Get(formatTreeKey(deltaPrefix, g.id, index))
+		if err != nil {
+			return nil, err
+		}
+		if tree, err = tree.ApplyDelta(delta); err != nil {
+			return nil, err
+		}
+		stored.versions = append(stored.versions, treeVersion{tree, stored.versions[index].deltaBytes + int64(len(delta))})
+	}
+	return tree, nil
+}
+
+// stateEncoder collects the store changes of one transaction.
+type stateEncoder struct {
+	*transaction
+	stored  storepb.GroupState
+	changes []store.Change
+}
+
+// encodeChanges returns the changes that store t. After writing a snapshot it clears t.groupState,
+// so that the next use loads only the subtrees that it needs.
+func (t *transaction) encodeChanges() ([]store.Change, error) {
+	if t.group.device.writer == nil {
+		return nil, nil
+	}
+	e, name := stateEncoder{transaction: t}, t.group.id.String()
+	e.changes = append(e.changes, encodeProgress(t.group.id, t.progress))
+	if t.mls == nil {
+		e.deleteTree()
+		return append(e.changes, store.Change{Key: statePrefix + name}), nil
+	}
+	if err := e.encodeTree(t.mls.Tree()); err != nil {
+		return nil, err
+	}
+	e.stored.MlsState, e.stored.Proposals, e.stored.SentMessages = t.mls.MarshalState(), t.proposals, t.sentMessages
+	if t.tree != nil {
+		e.stored.SnapshotBytes, e.stored.DeltaCounter = t.tree.snapshotBytes, t.tree.counter
+	} else if e.stored.SnapshotBytes > 0 {
+		t.groupState = groupState{}
+	}
+	return append(e.changes, encodeChange(statePrefix+name, &e.stored)), nil
+}
+
+func encodeProgress(id GroupID, p progress) store.Change {
+	return encodeChange(progressPrefix+id.String(), &storepb.Progress{
+		Status: uint32(p.status), Sequence: p.sequence, Epoch: p.epoch, RevocationCount: p.revocationCount,
+		CredentialEpoch: p.credentialEpoch, RepairUnixMs: p.repairTime, UpdateUnixMs: p.updateTime, MemberCount: p.memberCount,
+		LockoutEpoch: p.lockoutEpoch,
+	})
+}
+
+func decodeProgress(value []byte) (progress, error) {
+	var stored storepb.Progress
+	err := stored.UnmarshalVT(value)
+	return progress{
+		status: groupStatus(stored.Status), sequence: stored.Sequence, epoch: stored.Epoch, revocationCount: stored.RevocationCount,
+		credentialEpoch: stored.CredentialEpoch, repairTime: stored.RepairUnixMs, updateTime: stored.UpdateUnixMs, memberCount: stored.MemberCount,
+		lockoutEpoch: stored.LockoutEpoch,
+	}, err
+}
+
+func (e *stateEncoder) encodeTree(tree *mls.Tree) error {
+	if e.tree != nil {
+		if isStored, err := e.encodeDelta(tree); isStored || err != nil {
+			return err
+		}
+	}
+	snapshot, err := tree.MarshalSnapshot()
+	if err != nil {
+		return err
+	}
+	e.deleteTree()
+	if tree.LeafCount() <= maxInlineLeaves {
+		e.stored.InlineTree = snapshot
+		return nil
+	}
+	e.stored.SnapshotBytes = int64(len(snapshot))
+	for index, chunk := range slices.Collect(slices.Chunk(snapshot, chunkBytes)) {
+		e.changes = append(e.changes, store.Change{Key: formatTreeKey(chunkPrefix, e.group.id, index), Value: chunk})
+	}
+	return nil
+}
+
+// encodeDelta stores tree as a delta, unless the deltas would outweigh the snapshot.
+func (e *stateEncoder) encodeDelta(tree *mls.Tree) (isStored bool, err error) {
+	versions := e.tree.versions
+	if slices.Equal(versions[len(versions)-1].tree.Hash(), tree.Hash()) {
+		return true, nil
+	}
+	deltaCount := bits.OnesCount64(e.tree.counter + 1)
+	base := versions[deltaCount-1]
+	delta, err := tree.MarshalDelta(base.tree)
+	version := treeVersion{tree, base.deltaBytes + int64(len(delta))}
+	if err != nil || version.deltaBytes > e.tree.snapshotBytes {
+		return false, err
+	}
+	e.deleteKeys(deltaPrefix, deltaCount, len(versions)-1)
+	e.changes = append(e.changes, store.Change{Key: formatTreeKey(deltaPrefix, e.group.id, deltaCount-1), Value: delta})
+	e.tree = &storedTree{e.tree.snapshotBytes, e.tree.counter + 1, append(versions[:deltaCount:deltaCount], version)}
+	return true, nil
+}
+
+func (e *stateEncoder) deleteTree() {
+	if e.tree != nil {
+		e.deleteKeys(chunkPrefix, 0, countChunks(e.tree.snapshotBytes))
+		e.deleteKeys(deltaPrefix, 0, len(e.tree.versions)-1)
+		e.tree = nil
+	}
+}
+
+func (e *stateEncoder) deleteKeys(prefix string, start, end int) {
+	for index := start; index < end; index++ {
+		e.changes = append(e.changes, store.Change{Key: formatTreeKey(prefix, e.group.id, index)})
+	}
+}

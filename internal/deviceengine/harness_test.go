@@ -1,0 +1,271 @@
+package deviceengine_test
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/internal/localcluster"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const testTimeout = 2 * time.Minute
+
+// cluster is shared by all tests, each of which has its own users.
+var cluster *localcluster.Cluster
+
+func TestMain(m *testing.M) {
+	localcluster.RunNodeIfRequested()
+	var err error
+	if cluster, err = localcluster.Start(context.Background(), localcluster.Options{}); err != nil {
+		log.Fatal(err)
+	}
+	m.Run()
+	if err := cluster.Close(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+type harness struct {
+	*testing.T
+	*fixture.Fixture
+	ctx context.Context
+}
+
+func newHarness(t *testing.T) *harness {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	h := &harness{t, &fixture.Fixture{Cluster: cluster}, ctx}
+	t.Cleanup(cancel)
+	t.Cleanup(h.CloseClients)
+	return h
+}
+
+func (h *harness) requireNoError(err error) {
+	h.Helper()
+	if err != nil {
+		h.Fatal(err)
+	}
+}
+
+// requireSuccess takes the results of a call whose value is not needed.
+func (h *harness) requireSuccess(_ any, err error) {
+	h.Helper()
+	h.requireNoError(err)
+}
+
+func getError(_ any, err error) error { return err }
+
+type option func(*deviceengine.Config)
+
+func (h *harness) startDevice(start fixture.StartFunc, user string, options ...option) *fixture.Device {
+	h.Helper()
+	config := h.BuildConfig(user, rand.Text()[:4])
+	config.Logger = slog.New(slog.NewTextHandler(h.Output(), nil))
+	for _, apply := range options {
+		apply(&config)
+	}
+	started, err := h.StartDevice(h.ctx, start, config)
+	h.requireNoError(err)
+	return started
+}
+
+func (h *harness) enrolUser(options ...option) *fixture.Device {
+	h.Helper()
+	return h.startDevice(deviceengine.Enrol, rand.Text()[:10], options...)
+}
+
+func (h *harness) linkDevice(sibling *fixture.Device, options ...option) *fixture.Device {
+	h.Helper()
+	return h.startDevice(sibling.LinkSibling, sibling.User(), options...)
+}
+
+// reopenDevice closes d and opens the device in source.
+func (h *harness) reopenDevice(d *fixture.Device, source store.Store) *fixture.Device {
+	h.Helper()
+	if err := d.Close(); !errors.Is(err, errCrash) {
+		h.requireNoError(err)
+	}
+	return h.startDevice(openDevice, d.User(), withStore(source))
+}
+
+func openDevice(_ context.Context, config deviceengine.Config) (*deviceengine.Device, error) {
+	return deviceengine.Open(config)
+}
+
+func withStore(source store.Store) option {
+	return func(config *deviceengine.Config) { config.Store = source }
+}
+
+func (h *harness) copyStore(source store.Store) store.Store {
+	h.Helper()
+	destination := store.NewMemory()
+	h.requireNoError(store.Copy(destination, source))
+	return destination
+}
+
+// createGroup returns a group that creator and members have joined.
+func (h *harness) createGroup(creator *fixture.Device, members ...*fixture.Device) deviceengine.GroupID {
+	h.Helper()
+	var users []string
+	for _, member := range members {
+		users = append(users, member.User())
+	}
+	group, err := creator.CreateGroupWith(h.ctx, users...)
+	h.requireNoError(err)
+	for _, member := range members {
+		h.requireNoError(member.SyncGroup(h.ctx, group))
+	}
+	return group
+}
+
+func (h *harness) receiveEvent(d *fixture.Device, kind deviceengine.EventKind) deviceengine.Event {
+	h.Helper()
+	for {
+		event, err := d.Receive(h.ctx)
+		if h.requireNoError(err); event.Kind == kind {
+			return event
+		}
+	}
+}
+
+func (h *harness) requireDelivery(group deviceengine.GroupID, sender *fixture.Device, receivers ...*fixture.Device) {
+	h.Helper()
+	probe, err := fixture.SendProbe(h.ctx, []deviceengine.GroupID{group}, sender)
+	h.requireNoError(err)
+	for _, receiver := range receivers {
+		h.requireNoError(receiver.ReceiveProbe(h.ctx, probe))
+	}
+}
+
+func (h *harness) waitUntil(description string, condition func() bool) {
+	h.Helper()
+	for !condition() {
+		if h.ctx.Err() != nil {
+			h.Fatalf("timeout waiting until %s", description)
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+var errCrash = errors.New("injected write failure")
+
+// crashingStore applies remainingWrites transactions and refuses the rest, as a crash would.
+type crashingStore struct {
+	store.Store
+	remainingWrites, writtenBytes atomic.Int64
+}
+
+func newCrashingStore(source store.Store, writeCount int64) *crashingStore {
+	s := &crashingStore{Store: source}
+	s.remainingWrites.Store(writeCount)
+	return s
+}
+
+func (s *crashingStore) Write(changes []store.Change) error {
+	if s.remainingWrites.Add(-1) < 0 {
+		return errCrash
+	}
+	for _, change := range changes {
+		s.writtenBytes.Add(int64(len(change.Value)))
+	}
+	return s.Store.Write(changes)
+}
+
+// proxy forwards a device's stream to the cluster and lets a test edit the server's frames.
+type proxy struct {
+	korvelv1.UnimplementedDeliveryServer
+	upstream korvelv1.DeliveryClient
+	client   *transport.Client
+
+	mutex     sync.Mutex
+	editFrame func(*korvelv1.ServerFrame)
+}
+
+func (h *harness) startProxy() *proxy {
+	channel, err := grpc.NewClient(cluster.ClientAddresses()[0], grpc.WithTransportCredentials(credentials.NewTLS(cluster.ClientTLSConfig())))
+	h.requireNoError(err)
+	p, handler := &proxy{upstream: korvelv1.NewDeliveryClient(channel)}, grpc.NewServer()
+	korvelv1.RegisterDeliveryServer(handler, p)
+	server := httptest.NewUnstartedServer(handler)
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	p.client = transport.Dial(transport.Config{
+		UseGRPC:   true,
+		Addresses: []string{server.Listener.Addr().String()}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig,
+	})
+	h.Cleanup(func() {
+		p.client.Close()
+		server.Close()
+		channel.Close()
+	})
+	return p
+}
+
+func (p *proxy) configureDevice(config *deviceengine.Config) { config.Client = p.client }
+
+func (p *proxy) setFrameEditor(edit func(*korvelv1.ServerFrame)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.editFrame = edit
+}
+
+// setRecordEditor edits each pushed or fetched group record.
+func (p *proxy) setRecordEditor(edit func(*korvelv1.Record)) {
+	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		var records []*korvelv1.Record
+		for _, update := range frame.GroupUpdates {
+			records = append(records, update.Records...)
+		}
+		for _, response := range frame.Responses {
+			records = append(records, response.GetFetch().GetRecords()...)
+		}
+		for _, record := range records {
+			edit(record)
+		}
+	})
+}
+
+func (p *proxy) Exchange(downstream korvelv1.Delivery_ExchangeServer) error {
+	upstream, err := p.upstream.Exchange(downstream.Context())
+	if err != nil {
+		return err
+	}
+	go func() {
+		for {
+			if frame, err := downstream.Recv(); err != nil || upstream.Send(frame) != nil {
+				return
+			}
+		}
+	}()
+	for {
+		frame, err := upstream.Recv()
+		if err != nil {
+			return fmt.Errorf("reading from the cluster: %w", err)
+		}
+		p.mutex.Lock()
+		if p.editFrame != nil {
+			p.editFrame(frame)
+		}
+		p.mutex.Unlock()
+		if err := downstream.Send(frame); err != nil {
+			return err
+		}
+	}
+}

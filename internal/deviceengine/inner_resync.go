@@ -1,0 +1,124 @@
+package deviceengine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// missedEpochsTimeout is how long, after an inner resync, records of unknown derivation epochs wait
+// for a sibling to send those epochs. Afterwards their groups resync and report a gap.
+const missedEpochsTimeout = 5 * time.Second
+
+// skipInnerCommit passes an inner commit that the device cannot process.
+func (a *account) skipInnerCommit(record *korvelv1.AccountRecord, cause error) {
+	a.device.config.Logger.Warn("inner commit is unusable", "sequence", record.Sequence, "error", cause)
+	a.stored.InnerIsLost = true
+}
+
+// sendOwedEpochs sends the derivation epochs to a sibling, or a copy of this device, that resynced.
+func (a *account) sendOwedEpochs(ctx context.Context) (err error) {
+	request := &korvelv1.InnerMessageRequest{}
+	a.mutex.Lock()
+	if a.stored.OwesEpochs && a.hasCurrentCredential() {
+		request.Message, err = a.inner.SealTransfer(a.device.keyring.BeginTransfer())
+	}
+	a.mutex.Unlock()
+	if request.Message != nil {
+		_, err = a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_InnerMessage{InnerMessage: request}})
+	}
+	if err != nil {
+		return err
+	}
+	return a.sync(ctx)
+}
+
+// resyncInnerGroup makes one attempt to replace the device's inner leaf by external commit.
+func (a *account) resyncInnerGroup(ctx context.Context) error {
+	response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetInnerGroup{GetInnerGroup: &korvelv1.GetInnerGroupRequest{}}})
+	if err != nil {
+		return err
+	}
+	info, err := mls.ParseGroupInfo(response.GetGroupInfo().GetGroupInfo())
+	if err != nil {
+		return err
+	}
+	// The revocations may have been in an expired part of the log.
+	devices, err := a.device.ListDevices(ctx)
+	if err != nil {
+		return err
+	}
+	tree, err := mls.ParseTree(virtualclient.InnerConfig(), &info.Context, response.GetGroupInfo().GetTree())
+	if err != nil {
+		return err
+	}
+	transition, err := readLocked(a, func() *virtualclient.InnerGroup { return a.inner }).Resync(info, tree, a.device.key)
+	if err != nil {
+		return err
+	}
+	err = a.update(func() error {
+		if known := a.inner.Group().Context(); !bytes.Equal(known.GroupID, info.Context.GroupID) || info.Context.Epoch < known.Epoch {
+			return fmt.Errorf("%w: GroupInfo at epoch %d does not continue inner epoch %d", errInvalidResponse, info.Context.Epoch, known.Epoch)
+		}
+		for _, device := range devices {
+			if device.State == korvelv1.Device_REVOKED && device.RevocationCount > a.credential.RevocationCount {
+				a.stored.RevokedKeys = append(a.stored.RevokedKeys, device.Key)
+			} else if device.State == korvelv1.Device_ACTIVE && !bytes.Equal(device.Key, a.device.getPublicKey()) {
+				a.epochsDeadline = time.Now().Add(missedEpochsTimeout)
+			}
+		}
+		a.stored.OwesEpochs = false
+		return a.addPending(transition)
+	})
+	if err != nil {
+		return err
+	}
+	isAccepted, err := a.submitInnerCommit(ctx, buildInnerCommitRequest(transition))
+	if !isAccepted {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.epochsDeadline = time.Time{}
+	}
+	return err
+}
+
+// syncEpochs obtains every derivation epoch and KeyPackage that the device can still get.
+func (a *account) syncEpochs(ctx context.Context) error {
+	if err := errors.Join(a.sync(ctx), a.waitForEpochs(ctx)); err != nil {
+		return err
+	}
+	needsResync := func() bool { return a.stored.InnerIsLost }
+	if readLocked(a, needsResync) && !a.device.config.Hooks.DisableRefresh {
+		if err := a.operationMutex.lock(ctx); err != nil {
+			return err
+		}
+		var err error
+		if readLocked(a, needsResync) {
+			err = a.ensureCredential(ctx)
+		}
+		if a.operationMutex.unlock(); err != nil {
+			return err
+		}
+	}
+	return a.waitForEpochs(ctx)
+}
+
+// waitForEpochs waits for a sibling's transfer, if one is expected.
+func (a *account) waitForEpochs(ctx context.Context) error {
+	for {
+		changed := a.changed.getChannel()
+		select {
+		case <-changed:
+		case <-time.After(time.Until(readLocked(a, func() time.Time { return a.epochsDeadline }))):
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}

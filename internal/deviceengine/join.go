@@ -1,0 +1,310 @@
+package deviceengine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// firstUpdateDelay is the minimum time from a Welcome to the first self-update.
+const firstUpdateDelay = time.Minute
+
+// errUnusableJoin wraps the reason for which a join can never be followed.
+var errUnusableJoin = errors.New("device: the join cannot be followed")
+
+// markUnusable wraps err, the failure to process join material, with errUnusableJoin if it is final.
+func markUnusable(err error) error {
+	if err == nil || isTransient(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errUnusableJoin, err)
+}
+
+// joinedState is the device's first state of a membership.
+type joinedState struct {
+	virtualclient.Joined
+	sequence uint64
+	// previousMemberSequence is the user's last record before sequence, which the device may have missed.
+	previousMemberSequence uint64
+	externalKey            []byte
+}
+
+// join follows the user's next Welcome, creation or external commit, if the group is not active.
+// If that is impossible it returns nil and leaves the group inactive.
+func (g *group) join(ctx context.Context) error {
+	if g.getView().status == statusActive {
+		return nil
+	}
+	if err := g.joinMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer g.joinMutex.unlock()
+	view := g.getView()
+	if view.status == statusActive {
+		return nil
+	}
+	defer g.schedule()
+	joined, err := g.findUsableJoin(ctx, view)
+	if err == nil {
+		return g.update(func(t *transaction) error { return t.adoptJoin(joined) })
+	} else if !isUnusable(err) {
+		return err
+	}
+	g.device.config.Logger.Info("join is unusable", "user", g.device.User(), "group", g.id, "error", err)
+	err = g.update(func(t *transaction) error {
+		if latest := view.getLatestJoin(); t.status == statusLost {
+			t.recordMalformedWelcome(err)
+		} else if latest > 0 && latest >= t.sequence {
+			// The cursor stays, so the next gap also covers the memberships before this join (P7).
+			t.dropState(statusLost, 0)
+		}
+		return nil
+	})
+	g.updateView(func(current *groupView) { current.unusableJoin = view.getLatestJoin() })
+	return err
+}
+
+// isUnusable reports that join material is invalid, or that the service does not have it for this user.
+func isUnusable(err error) bool {
+	return errors.Is(err, errUnusableJoin) || hasCode(err, korvelv1.Error_NOT_MEMBER, korvelv1.Error_NOT_FOUND, korvelv1.Error_EXPIRED)
+}
+
+// findUsableJoin tries the earliest join that the device has missed, from which it can read the most
+// messages (P7), and then the latest.
+func (g *group) findUsableJoin(ctx context.Context, view groupView) (*joinedState, error) {
+	a, membership := g.device.account, view.membership
+	if membership != nil && view.needsJoin() && membership.JoinSequence == view.getLatestJoin() &&
+		membership.RevocationCount < readLocked(a, func() uint64 { return a.stored.RecoveryCount }) {
+		return nil, fmt.Errorf("%w: it precedes the account's recovery", errUnusableJoin)
+	}
+	for minSequence := max(view.sequence, view.unusableJoin+1); ; minSequence = 0 {
+		join, err := g.downloadJoin(ctx, view, minSequence)
+		if err != nil {
+			return nil, err
+		}
+		joined, err := g.followJoin(ctx, view, join)
+		if isAnyError(err, virtualclient.ErrUnknownKeyPackage, virtualclient.ErrUnknownEpoch) {
+			if err = g.device.account.syncEpochs(ctx); err == nil {
+				joined, err = g.followJoin(ctx, view, join)
+			}
+		}
+		if minSequence == 0 || join.GetSequence() >= join.GetLatestSequence() || !isUnusable(err) {
+			return joined, err
+		}
+	}
+}
+
+func (g *group) downloadJoin(ctx context.Context, view groupView, minSequence uint64) (*korvelv1.GetJoinResponse, error) {
+	// The tree comes with the reply, which saves a round trip, only if it is likely to be used.
+	needsTree := g.device.mlsConfig.Cache == nil && view.needsJoin() && !view.isStale(g.device.account.revocationCount.Load())
+	request := &korvelv1.GetJoinRequest{OmitTree: !needsTree, MinSequence: minSequence}
+	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetJoin{GetJoin: request}})
+	g.recordReportedJoin(response.GetJoin().GetLatestSequence())
+	return response.GetJoin(), err
+}
+
+func (g *group) recordReportedJoin(sequence uint64) {
+	g.updateView(func(view *groupView) {
+		view.reportedJoin, view.head = max(view.reportedJoin, sequence), max(view.head, sequence)
+	})
+}
+
+func (g *group) followJoin(ctx context.Context, view groupView, join *korvelv1.GetJoinResponse) (*joinedState, error) {
+	epoch := join.GetTreeEpoch()
+	if join.GetKind() == korvelv1.GetJoinResponse_EXTERNAL_COMMIT {
+		epoch++
+	}
+	// The creation is the only join of epoch 0, and precedes every state that can be lost.
+	if join.GetSequence() < view.sequence || view.status != statusNew && epoch <= view.epoch {
+		return nil, fmt.Errorf("%w: epoch %d is not after epoch %d", errUnusableJoin, epoch, view.epoch)
+	}
+	follow := g.followSibling
+	if join.GetKind() == korvelv1.GetJoinResponse_WELCOME {
+		follow = g.followWelcome
+	}
+	joined, err := follow(ctx, join)
+	if err == nil {
+		joined.sequence, joined.previousMemberSequence, joined.externalKey = join.Sequence, join.PreviousMemberSequence, join.ExternalPub
+	} else if join.GetKind() == korvelv1.GetJoinResponse_WELCOME && isSecretDefect(err) {
+		err = &malformedWelcomeError{err, epoch}
+	}
+	return joined, err
+}
+
+func (g *group) followWelcome(ctx context.Context, join *korvelv1.GetJoinResponse) (*joinedState, error) {
+	message, err := parseWelcome(join.Message)
+	if err != nil {
+		return nil, markUnusable(err)
+	}
+	welcome, err := g.device.keyring.OpenWelcome(message)
+	if err != nil {
+		return nil, markUnusable(err)
+	}
+	tree, err := g.obtainTree(ctx, &welcome.GroupInfo.Context, join.Tree)
+	if err != nil {
+		return nil, err
+	}
+	joined, err := welcome.Join(tree)
+	if err != nil {
+		return nil, markUnusable(err)
+	} else if joined.Group.Epoch() != join.TreeEpoch {
+		return nil, fmt.Errorf("%w: Welcome has epoch %d, expected %d", errUnusableJoin, joined.Group.Epoch(), join.TreeEpoch)
+	}
+	return &joinedState{Joined: *joined}, nil
+}
+
+func parseWelcome(data []byte) (*mls.Welcome, error) {
+	message, err := mls.ParseMessage(data)
+	if err != nil {
+		return nil, err
+	} else if message.Welcome == nil {
+		return nil, fmt.Errorf("%w: MLSMessage is not a Welcome", mls.ErrMalformed)
+	}
+	return message.Welcome, nil
+}
+
+// followSibling derives the state after a creation or external commit by any device of the user.
+func (g *group) followSibling(ctx context.Context, join *korvelv1.GetJoinResponse) (*joinedState, error) {
+	info, err := mls.ParseGroupInfo(join.GetGroupInfo())
+	if err != nil {
+		return nil, markUnusable(err)
+	}
+	tree, err := g.obtainTree(ctx, &info.Context, join.Tree)
+	if err != nil {
+		return nil, err
+	}
+	public, err := mls.NewPublicGroup(g.device.mlsConfig, info, tree)
+	if err != nil {
+		return nil, markUnusable(err)
+	}
+	if join.Kind == korvelv1.GetJoinResponse_CREATION {
+		joined, err := g.device.keyring.JoinCreatedGroup(public)
+		if err != nil {
+			return nil, markUnusable(err)
+		}
+		return &joinedState{Joined: *joined}, nil
+	}
+	commit, err := mls.ParseMessage(join.Message)
+	if err != nil {
+		return nil, markUnusable(err)
+	}
+	processed, err := g.device.keyring.JoinFromExternalCommit(public, commit)
+	if err != nil {
+		return nil, markUnusable(err)
+	}
+	return &joinedState{Joined: virtualclient.Joined{Group: processed.Group, Operation: processed.Operation}}, nil
+}
+
+// checkContext refuses the context of another group.
+func (g *group) checkContext(groupContext *mls.GroupContext) error {
+	if !bytes.Equal(groupContext.GroupID, g.id[:]) {
+		return fmt.Errorf("%w: group_id is %x, expected %s", mls.ErrWrongGroup, groupContext.GroupID, g.id)
+	}
+	return nil
+}
+
+// obtainTree returns the validated tree of groupContext from the cache, encoded or the service.
+func (g *group) obtainTree(ctx context.Context, groupContext *mls.GroupContext, encoded []byte) (tree *mls.Tree, err error) {
+	d := g.device
+	if err := g.checkContext(groupContext); err != nil {
+		return nil, markUnusable(err)
+	}
+	if cache := d.mlsConfig.Cache; cache != nil {
+		if tree = cache.FindTree(groupContext); tree != nil {
+			return tree, nil
+		}
+		// Thousands of devices that one commit added would otherwise all download the same tree.
+		mutex := &d.config.Shared.downloadMutexes[crc32.ChecksumIEEE(g.id[:])%downloadMutexCount]
+		if err := mutex.lock(ctx); err != nil {
+			return nil, err
+		}
+		defer mutex.unlock()
+		if tree = cache.FindTree(groupContext); tree != nil {
+			return tree, nil
+		}
+	}
+	if len(encoded) == 0 {
+		request := &korvelv1.GetTreeRequest{Epoch: groupContext.Epoch}
+		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetTree{GetTree: request}})
+		if err != nil {
+			return nil, err
+		}
+		encoded = response.GetTree().GetTree()
+	}
+	err = d.config.Shared.limiter.run(ctx, func() (err error) {
+		tree, err = mls.ParseTree(d.mlsConfig, groupContext, encoded)
+		return markUnusable(err)
+	})
+	return tree, err
+}
+
+func (t *transaction) adoptJoin(joined *joinedState) error {
+	ownLeaf, err := joined.Group.OwnLeaf()
+	if err != nil {
+		return err
+	}
+	if t.status == statusLost {
+		t.reportGap(joined.sequence - 1)
+	} else {
+		t.reportGap(min(joined.previousMemberSequence, joined.sequence-1))
+	}
+	t.sequence, t.lockoutEpoch = joined.sequence, 0
+	t.enterEpoch(joined.Group, ownLeaf, joined.Operation)
+	t.verifyExternalKey(joined.externalKey)
+	if joined.LastResort {
+		t.scheduleSelfUpdate(0, lastResortDelayPerMember)
+	} else if ownLeaf.Source == mls.LeafSourceKeyPackage {
+		t.scheduleSelfUpdate(min(firstUpdateDelay, t.group.device.config.SelfUpdateInterval), updateDelayPerMember)
+	}
+	t.addEvent(EventJoined, &korvelv1.Record{Sequence: t.sequence, Epoch: t.epoch}, nil)
+	t.group.device.observe(Observation{
+		Kind: ObservedJoin, Group: t.group.id, Sequence: t.sequence, Epoch: t.epoch, EpochAuthenticator: t.mls.EpochAuthenticator(),
+	})
+	return nil
+}
+
+// CreateGroup creates a group whose only member is the user.
+func (d *Device) CreateGroup(ctx context.Context) (GroupID, error) {
+	id := NewGroupID()
+	return id, d.CreateGroupWithID(ctx, id)
+}
+
+// CreateGroupWithID is CreateGroup with an ID that the caller chose.
+func (d *Device) CreateGroupWithID(ctx context.Context, id GroupID) error {
+	g := d.getOrAddGroup(id)
+	if err := g.joinMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer g.joinMutex.unlock()
+	if g.getView().status != statusNew {
+		return fmt.Errorf("%w: group %s exists", ErrAlreadyMember, id)
+	}
+	defer g.schedule()
+	return d.account.useGeneration(ctx, virtualclient.OperationKeyPackage, func(generation generation) error {
+		extensions := mls.Extensions{{Type: mls.ExtensionExternalSenders, Data: d.account.getExternalSenders()}}
+		created, err := d.keyring.CreateGroup(generation.Generation, id[:], extensions)
+		if err != nil {
+			return err
+		}
+		info, err := created.Group.SignGroupInfo(mls.GroupInfoOptions{})
+		if err != nil {
+			return err
+		}
+		request := &korvelv1.CreateGroupRequest{GroupInfo: info.Marshal()}
+		if request.Tree, err = created.Group.Tree().Marshal(); err != nil {
+			return err
+		}
+		if _, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_CreateGroup{CreateGroup: request}}); err != nil {
+			d.consumeIfRefused(created.Operation, err)
+			return err
+		}
+		return g.update(func(t *transaction) error { return t.adoptJoin(&joinedState{Joined: *created, sequence: 1}) })
+	})
+}

@@ -1,0 +1,120 @@
+package deviceengine
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// maxReplenishDelay spreads the siblings' reactions to a low pool, so that usually one uploads.
+const maxReplenishDelay = 500 * time.Millisecond
+
+// KeyPackage is a claimed KeyPackage, with which User can be added to one group.
+type KeyPackage struct {
+	User string
+	// Data is the encoded KeyPackage and Reference its hash. Commit reads only Data.
+	Data, Reference []byte
+	LastResort      bool
+	RevocationCount uint64
+}
+
+// ClaimKeyPackage takes one of user's KeyPackages. A revocation by that user voids it.
+func (d *Device) ClaimKeyPackage(ctx context.Context, user string) (*KeyPackage, error) {
+	return d.claimKeyPackage(ctx, user, 0)
+}
+
+func (d *Device) claimKeyPackage(ctx context.Context, user string, minCredentialEpoch uint64) (*KeyPackage, error) {
+	request := &korvelv1.ClaimKeyPackageRequest{User: user, ClaimId: generateRandomBytes(16), MinCredentialEpoch: minCredentialEpoch}
+	response, err := d.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ClaimKeyPackage{ClaimKeyPackage: request}})
+	if hasCode(err, korvelv1.Error_NOT_FOUND) {
+		err = fmt.Errorf("%w: %w", ErrNoKeyPackage, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("claiming a KeyPackage of user %q: %w", user, err)
+	}
+	data := response.GetKeyPackage().GetKeyPackage()
+	parsed, err := mls.ParseKeyPackage(data)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvalidResponse, err)
+	}
+	// The commit that adds the KeyPackage verifies its signatures.
+	owner := readCredential(parsed.Leaf.Credential)
+	if owner.User != user {
+		return nil, fmt.Errorf("%w: KeyPackage is of user %q, expected %q", errInvalidResponse, owner.User, user)
+	}
+	return &KeyPackage{User: user, Data: data, Reference: parsed.Ref(), LastResort: parsed.IsLastResort(), RevocationCount: owner.RevocationCount}, nil
+}
+
+// UploadKeyPackages adds count single-use KeyPackages to the user's pool.
+func (d *Device) UploadKeyPackages(ctx context.Context, count int) error {
+	if count < 0 {
+		return fmt.Errorf("%w: KeyPackage count %d is negative", ErrInvalidArgument, count)
+	}
+	return d.uploadKeyPackages(ctx, count, false)
+}
+
+func (d *Device) uploadKeyPackages(ctx context.Context, count int, includesLastResort bool) (err error) {
+	for err == nil && (count > 0 || includesLastResort) {
+		options := virtualclient.KeyPackageOptions{Count: min(count, korvelv1.MaxKeyPackagesPerUpload-1), LastResort: includesLastResort}
+		count, includesLastResort = count-options.Count, false
+		err = d.account.useGeneration(ctx, virtualclient.OperationKeyPackage, func(generation generation) error {
+			return d.uploadBatch(ctx, generation, options)
+		})
+	}
+	return err
+}
+
+func (d *Device) uploadBatch(ctx context.Context, generation generation, options virtualclient.KeyPackageOptions) error {
+	request := &korvelv1.UploadKeyPackagesRequest{}
+	err := d.config.Shared.limiter.run(ctx, func() error {
+		batch, err := d.keyring.CreateKeyPackages(generation.Generation, options)
+		if err != nil {
+			return err
+		}
+		request.Upload = batch.Upload
+		for _, keyPackage := range batch.KeyPackages {
+			request.KeyPackages = append(request.KeyPackages, keyPackage.Marshal())
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = d.account.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_UploadKeyPackages{UploadKeyPackages: request}})
+	}
+	return err
+}
+
+func (d *Device) isPoolLow(availableCount uint32, hasLastResort bool) bool {
+	return !hasLastResort || 2*int(availableCount) < d.config.KeyPackageCount
+}
+
+// replenishKeyPackages is the background work that refills the pool.
+func (d *Device) replenishKeyPackages(ctx context.Context) error {
+	if d.config.Hooks.DisableRefresh {
+		return nil
+	}
+	return d.fillPool(ctx)
+}
+
+func (d *Device) fillPool(ctx context.Context) error {
+	if err := d.account.uploadMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer d.account.uploadMutex.unlock()
+	for delay := backoff.DrawJitter(maxReplenishDelay); ; delay = 0 {
+		request := &korvelv1.Request{Body: &korvelv1.Request_CountKeyPackages{CountKeyPackages: &korvelv1.CountKeyPackagesRequest{}}}
+		response, err := d.account.call(ctx, request)
+		availableCount, hasLastResort := response.GetKeyPackageCount().GetAvailableCount(), response.GetKeyPackageCount().GetHasLastResort()
+		if err != nil || !d.isPoolLow(availableCount, hasLastResort) {
+			return err
+		} else if delay == 0 || !hasLastResort {
+			return d.uploadKeyPackages(withPriority(ctx, priorityRetry), max(d.config.KeyPackageCount-int(availableCount), 0), !hasLastResort)
+		} else if err := backoff.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+}

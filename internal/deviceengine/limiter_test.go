@@ -1,0 +1,76 @@
+package deviceengine
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+func TestLimiterOrdersQueuesWithoutStarvingAny(t *testing.T) {
+	const backlogLength = 2000
+	limiter, release := newCPULimiter(1), make(chan struct{})
+	limiter.submit(priorityNormal, func() { <-release })
+	var order []priority
+	var jobs sync.WaitGroup
+	for level, count := range map[priority]int{priorityHandshakes: backlogLength, priorityMessages: backlogLength, priorityNormal: 1, priorityRefresh: 1, priorityRetry: 1} {
+		jobs.Add(count)
+		for range count {
+			limiter.submit(level, func() {
+				order = append(order, level)
+				jobs.Done()
+			})
+		}
+	}
+	close(release)
+	jobs.Wait()
+	for level, maxIndex := range map[priority]int{
+		priorityRetry: 0, priorityRefresh: 1, priorityMessages: 3, priorityNormal: 2 + maxJobsPerTurn, priorityHandshakes: handshakeTurnInterval * maxJobsPerTurn,
+	} {
+		if index := slices.Index(order, level); index > maxIndex {
+			t.Errorf("the first job of priority %d ran at index %d, expected at most %d", level, index, maxIndex)
+		}
+	}
+}
+
+func TestLowerSlotCountAppliesToQueuedJobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const jobCount = 8
+		shared, release := &Shared{limiter: newCPULimiter(3)}, make(chan struct{})
+		var runningCount atomic.Int32
+		for range jobCount {
+			shared.limiter.submit(priorityMessages, func() {
+				runningCount.Add(1)
+				<-release
+				runningCount.Add(-1)
+			})
+		}
+		if previous := shared.SetSlotCount(0); previous != 3 {
+			t.Errorf("SetSlotCount returned %d, expected 3", previous)
+		}
+		for finishedCount, expected := range [jobCount]int32{3, 2, 1, 1, 1, 1, 1, 1} {
+			if synctest.Wait(); runningCount.Load() != expected {
+				t.Errorf("%d jobs run after %d have finished, expected %d", runningCount.Load(), finishedCount, expected)
+			}
+			release <- struct{}{}
+		}
+		time.Sleep(2 * slotIdleTimeout)
+	})
+}
+
+func TestCommitBeforeMissingRecordsHasThePriorityOfMessages(t *testing.T) {
+	for head, expected := range map[uint64]priority{1: priorityHandshakes, 2: priorityMessages} {
+		limiter := newCPULimiter(0)
+		g := &group{device: &Device{config: Config{Shared: &Shared{limiter: limiter}}}}
+		g.device.connection.Store(&connection{ctx: t.Context()})
+		g.view.status = statusActive
+		g.enqueue(head, []*korvelv1.Record{{Sequence: 1, Kind: korvelv1.Record_COMMIT}}, maxPushedRecords)
+		if !g.submitQueue() || len(limiter.jobs[expected]) != 1 {
+			t.Errorf("with head %d, no job was queued at priority %d", head, expected)
+		}
+	}
+}

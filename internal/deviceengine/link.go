@@ -1,0 +1,257 @@
+package deviceengine
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/deviceengine/storepb"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+const (
+	// linkCodeBytes makes substituting another device key a 2^80 search.
+	linkCodeBytes     = 10
+	linkCodeBlockSize = 4
+	linkPollDelay     = 20 * time.Millisecond
+)
+
+var (
+	// The alphabet and the substitutions are Crockford's.
+	linkCodeEncoding   = base32.NewEncoding("0123456789ABCDEFGHJKMNPQRSTVWXYZ")
+	linkCodeNormaliser = strings.NewReplacer("-", "", " ", "", "O", "0", "I", "1", "L", "1")
+)
+
+func computeLinkCode(user string, deviceKey []byte) string {
+	digest := sha256.Sum256(slices.Concat([]byte("korvel link code v1"), deviceKey, []byte(user)))
+	return linkCodeEncoding.EncodeToString(digest[:linkCodeBytes])
+}
+
+// Link is a new device that waits for a sibling's approval. Wait and Close must not overlap.
+type Link struct {
+	device     *Device
+	request    *virtualclient.JoinRequest
+	isComplete bool
+}
+
+// BeginLink registers this device with the account of config.User, to be approved by a sibling.
+func BeginLink(ctx context.Context, config Config) (*Link, error) {
+	d, err := connectUnenrolled(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	link := &Link{device: d}
+	if err := link.register(ctx); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return link, nil
+}
+
+func (l *Link) register(ctx context.Context) error {
+	d, a := l.device, l.device.account
+	err := a.update(func() (err error) {
+		if len(a.stored.JoinRequest) > 0 {
+			l.request, err = virtualclient.ParseJoinRequest(a.stored.JoinRequest)
+		} else if l.request, err = virtualclient.CreateJoinRequest(d.key); err == nil {
+			a.stored.JoinRequest = l.request.Marshal()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	_, err = d.callWithSignIn(ctx, korvelv1.SignIn_LINK, d.ID(), func(signIn *korvelv1.SignIn) *korvelv1.Request {
+		request := &korvelv1.RequestLinkRequest{SignIn: signIn, DeviceName: d.config.Name, KeyPackage: l.request.KeyPackage.Marshal()}
+		return &korvelv1.Request{Body: &korvelv1.Request_RequestLink{RequestLink: request}}
+	})
+	return err
+}
+
+// Code returns the text, also suitable for a QR code, to pass to ApproveLink on a sibling. It is a
+// fingerprint of this device's key and is not secret.
+func (l *Link) Code() string {
+	code := []byte(computeLinkCode(l.device.User(), l.device.getPublicKey()))
+	return string(bytes.Join(slices.Collect(slices.Chunk(code, linkCodeBlockSize)), []byte("-")))
+}
+
+// Close abandons the link. It does nothing after Wait has returned the Device.
+func (l *Link) Close() error {
+	if l.isComplete {
+		return nil
+	}
+	return l.device.Close()
+}
+
+// Wait returns the Device once a sibling has approved it and its groups are imported. On an error
+// the Link is closed; if the approval had arrived, Open resumes the device.
+func (l *Link) Wait(ctx context.Context) (*Device, error) {
+	request := &korvelv1.Request{Body: &korvelv1.Request_GetLink{GetLink: &korvelv1.GetLinkRequest{}}}
+	for !l.isComplete {
+		response, err := l.device.call(ctx, request)
+		if hasCode(err, korvelv1.Error_NOT_FOUND) {
+			err = backoff.Sleep(ctx, linkPollDelay)
+		} else if err == nil {
+			err = l.join(ctx, response.GetLink())
+			l.isComplete = err == nil
+		}
+		if err != nil {
+			return nil, errors.Join(err, l.Close())
+		}
+	}
+	return l.device, nil
+}
+
+func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) error {
+	d := l.device
+	welcome, err := parseWelcome(response.GetWelcome())
+	if err != nil {
+		return err
+	}
+	transition, transfer, err := l.request.Join(welcome)
+	if err != nil {
+		return err
+	}
+	sequence := response.GetRecord().GetSequence()
+	if transfer == nil {
+		transfer = &virtualclient.Transfer{}
+	} else if snapshotSequence, size := binary.Uvarint(transfer.ApplicationData); size > 0 {
+		sequence = min(sequence, snapshotSequence)
+	}
+	d.keyring.ApplyTransfer(transfer)
+	// Holding joinMutex keeps a group from resyncing before its state is imported.
+	for _, transferred := range transfer.Groups {
+		if len(transferred.GroupID) != len(GroupID{}) || d.getOrAddGroup(GroupID(transferred.GroupID)).joinMutex.tryLock() != nil {
+			return fmt.Errorf("%w: invalid or repeated group ID %x", virtualclient.ErrMalformed, transferred.GroupID)
+		}
+	}
+	if err := d.activate(transition, response.GetRecord(), sequence); err != nil {
+		return err
+	}
+	err = runParallel(ctx, len(transfer.Groups), maxParallelCalls, func(ctx context.Context, index int) error {
+		g := d.findGroup(GroupID(transfer.Groups[index].GroupID))
+		defer g.joinMutex.unlock()
+		defer g.schedule()
+		return g.importState(ctx, transfer.Groups[index])
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.waitUntilResumed(ctx), d.writer.Flush(ctx))
+}
+
+// importState adopts a sibling's state of the group, with no commit. If its tree has expired, the
+// group stays inactive and resyncs.
+func (g *group) importState(ctx context.Context, transferred *virtualclient.TransferredGroup) error {
+	var cursor storepb.TransferredGroup
+	if err := errors.Join(cursor.UnmarshalVT(transferred.ApplicationData), g.device.writer.WaitForCapacity(ctx)); err != nil {
+		return err
+	}
+	var tree *mls.Tree
+	if transferred.Context != nil {
+		var err error
+		if tree, err = g.obtainTree(ctx, transferred.Context, nil); err != nil && !isUnusable(err) {
+			return err
+		}
+	}
+	return g.update(func(t *transaction) error {
+		if tree == nil {
+			if t.status, t.sequence = statusLost, cursor.Sequence; cursor.IsRemoved {
+				t.status = statusRemoved
+			}
+			return nil
+		}
+		imported, err := g.device.keyring.ImportGroup(transferred, tree)
+		if err == nil {
+			err = t.adoptJoin(&joinedState{Joined: virtualclient.Joined{Group: imported}, sequence: cursor.Sequence})
+		}
+		if err == nil {
+			t.addProposals(cursor.Proposals...)
+		}
+		return err
+	})
+}
+
+// ApproveLink adds the device that shows code, and transfers the state of every group to it.
+func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
+	keyPackage, err := d.findLinkRequest(ctx, code)
+	if err != nil {
+		return ID{}, err
+	}
+	if err := d.account.addDevice(ctx, keyPackage); err != nil {
+		return ID{}, err
+	}
+	// The new device could not send from a leaf of the old last-resort package without a commit.
+	return ID(keyPackage.Leaf.SignatureKey), d.fillPool(ctx)
+}
+
+func (a *account) addDevice(ctx context.Context, keyPackage *mls.KeyPackage) error {
+	key := keyPackage.Leaf.SignatureKey
+	if err := a.operationMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer a.operationMutex.unlock()
+	for attemptCount := 0; !readLocked(a, func() bool { return a.hasInnerLeaf(key) }); attemptCount++ {
+		if err := errors.Join(backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)), a.attemptLink(ctx, keyPackage)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findLinkRequest returns the inner KeyPackage whose own signature key matches code, so the service
+// cannot substitute a device.
+func (d *Device) findLinkRequest(ctx context.Context, code string) (*mls.KeyPackage, error) {
+	devices, err := d.ListDevices(ctx)
+	if err != nil {
+		return nil, err
+	}
+	normalised := linkCodeNormaliser.Replace(strings.ToUpper(strings.TrimSpace(code)))
+	for _, device := range devices {
+		keyPackage, err := mls.ParseKeyPackage(device.KeyPackage)
+		if err == nil && device.State == korvelv1.Device_LINKING && computeLinkCode(d.User(), keyPackage.Leaf.SignatureKey) == normalised {
+			return keyPackage, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: %q", ErrUnknownLinkCode, code)
+}
+
+func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage) error {
+	if err := a.ensureCredential(ctx); err != nil {
+		return err
+	}
+	a.mutex.Lock()
+	inner, transfer := a.inner, a.device.keyring.BeginTransfer()
+	transfer.ApplicationData = binary.AppendUvarint(nil, a.stored.Sequence)
+	a.mutex.Unlock()
+	for _, g := range a.device.getGroups() {
+		if err := g.update(func(t *transaction) error { return t.exportState(transfer) }); err != nil {
+			return err
+		}
+	}
+	request, err := a.prepareInnerCommit(virtualclient.InnerChange{Add: keyPackage, Transfer: transfer})
+	// The transfer lacks the derivation epoch of an inner commit that arrived meanwhile.
+	if request != nil && err == nil && readLocked(a, func() bool { return a.inner == inner }) {
+		_, err = a.submitInnerCommit(ctx, request)
+	}
+	return err
+}
+
+func (t *transaction) exportState(transfer *virtualclient.Transfer) error {
+	cursor, err := (&storepb.TransferredGroup{Sequence: t.sequence, Proposals: t.proposals, IsRemoved: t.status == statusRemoved}).MarshalVT()
+	if t.status == statusActive {
+		transfer.AddGroup(t.mls, cursor)
+	} else if t.status != statusNew {
+		transfer.AddGroupID(t.group.id[:], cursor)
+	}
+	return err
+}

@@ -1,0 +1,190 @@
+package deviceengine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// maxClaimsPerUser bounds how often AddMembers replaces one user's rejected KeyPackage.
+const maxClaimsPerUser = 4
+
+// Change is the content of one commit. A user may be in both lists, unless the KeyPackage has a lower
+// credential epoch than the leaf (I3): see ReplaceMembers.
+type Change struct {
+	Add    []*KeyPackage
+	Remove []string
+	// UpdateLeaf gives an update path to a commit that only adds. Every other commit has one. By
+	// itself it is Device.UpdateLeaf, but never shares another member's commit.
+	UpdateLeaf bool
+}
+
+// missingLeafError reports that user has no leaf in group.
+type missingLeafError struct {
+	user  string
+	group GroupID
+}
+
+func (e *missingLeafError) Error() string {
+	return fmt.Sprintf("%v: user %q, group %s", ErrNotMember, e.user, e.group)
+}
+
+func (e *missingLeafError) Unwrap() error { return ErrNotMember }
+
+// Commit applies change in one commit, which it builds again after each lost epoch race.
+//
+// Removing a user whose stale leaf the service evicted ends their right to rejoin, and needs no
+// commit. If that is all that change does, the Position is zero.
+func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Position, error) {
+	if slices.Contains(change.Remove, d.User()) {
+		return Position{}, fmt.Errorf("%w: user %q cannot remove their own leaf; use LeaveGroup", ErrInvalidArgument, d.User())
+	}
+	g, plan := d.getOrAddGroup(id), commitPlan{needsPath: change.UpdateLeaf, remove: slices.Compact(slices.Sorted(slices.Values(change.Remove)))}
+	for index, claimed := range change.Add {
+		if claimed == nil {
+			return Position{}, fmt.Errorf("%w: Change.Add[%d] is nil", ErrInvalidArgument, index)
+		}
+		keyPackage, err := mls.ParseKeyPackage(claimed.Data)
+		if err != nil {
+			return Position{}, fmt.Errorf("%w: Change.Add[%d]: %w", ErrInvalidArgument, index, err)
+		}
+		plan.add = append(plan.add, keyPackage)
+	}
+	for {
+		position, err := g.commit(ctx, plan)
+		if errors.Is(err, mls.ErrInvalidKeyPackage) {
+			return Position{}, fmt.Errorf("%w: %w", ErrKeyPackageRejected, err)
+		}
+		missing, isMissing := errors.AsType[*missingLeafError](err)
+		if !isMissing || missing.user == d.User() {
+			return position, err
+		}
+		request := &korvelv1.CancelRejoinRequest{User: missing.user}
+		switch _, err = g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_CancelRejoin{CancelRejoin: request}}); {
+		case hasCode(err, korvelv1.Error_NOT_FOUND):
+			err = missing
+		case hasCode(err, korvelv1.Error_WRONG_EPOCH):
+			err = g.sync(ctx)
+		case err == nil:
+			plan.remove = slices.DeleteFunc(plan.remove, func(user string) bool { return user == missing.user })
+		}
+		if err != nil || len(plan.add)+len(plan.remove) == 0 {
+			return Position{}, err
+		}
+	}
+}
+
+// AddMembers claims a KeyPackage of each user and adds them all in one commit.
+func (d *Device) AddMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
+	return d.claimAndCommit(ctx, id, users, Change{}, nil)
+}
+
+// ReplaceMembers removes users and adds them again in one commit. After a malformed commit, a
+// locked-out device does this by itself.
+func (d *Device) ReplaceMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
+	if err := d.SyncGroup(ctx, id); err != nil {
+		return Position{}, err
+	}
+	credentialEpochs := map[string]uint64{}
+	err := d.getOrAddGroup(id).updateActive(func(t *transaction) error {
+		for _, user := range users {
+			_, leaf, err := t.mls.Tree().FindLeaf([]byte(user))
+			if leaf == nil {
+				return cmp.Or[error](err, &missingLeafError{user, id})
+			}
+			credentialEpochs[user] = readCredential(leaf.Credential).Epoch
+		}
+		return nil
+	})
+	if err != nil {
+		return Position{}, err
+	}
+	return d.claimAndCommit(ctx, id, users, Change{Remove: users}, credentialEpochs)
+}
+
+// claimAndCommit commits change with a KeyPackage of each of users.
+func (d *Device) claimAndCommit(ctx context.Context, id GroupID, users []string, change Change, minCredentialEpochs map[string]uint64) (Position, error) {
+	if len(users) == 0 || len(users) >= korvelv1.MaxGroupMembers {
+		return Position{}, fmt.Errorf("%w: %d users, expected 1 to %d", ErrInvalidArgument, len(users), korvelv1.MaxGroupMembers-1)
+	}
+	change.Add = make([]*KeyPackage, len(users))
+	claimCounts := make([]int, len(users))
+	claim := func(ctx context.Context, index int) (err error) {
+		claimCounts[index]++
+		change.Add[index], err = d.claimKeyPackage(ctx, users[index], minCredentialEpochs[users[index]])
+		return err
+	}
+	if err := runParallel(ctx, len(users), maxSmallCalls, claim); err != nil {
+		return Position{}, err
+	}
+	for {
+		position, err := d.Commit(ctx, id, change)
+		refusal, _ := errors.AsType[*korvelv1.Error](err)
+		index := slices.Index(users, refusal.GetUser())
+		if !errors.Is(err, ErrKeyPackageRejected) || index < 0 || claimCounts[index] == maxClaimsPerUser {
+			return position, err
+		} else if err := claim(ctx, index); err != nil {
+			return Position{}, err
+		}
+	}
+}
+
+// RemoveMembers removes users in one commit.
+func (d *Device) RemoveMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
+	return d.Commit(ctx, id, Change{Remove: users})
+}
+
+// UpdateLeaf replaces the keys of the user's leaf and of its path. If many updates are waiting in the
+// group, another member's commit may carry this one, and the Position is then that commit's.
+func (d *Device) UpdateLeaf(ctx context.Context, id GroupID) (Position, error) {
+	return d.Commit(ctx, id, Change{})
+}
+
+// LeaveGroup makes the service propose the user's removal. EventRemoved follows when another member
+// has committed it.
+func (d *Device) LeaveGroup(ctx context.Context, id GroupID) error {
+	_, err := d.call(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Leave{Leave: &korvelv1.LeaveRequest{}}})
+	return err
+}
+
+// SyncGroup applies the group's log up to the service's head. It joins or resyncs if necessary.
+func (d *Device) SyncGroup(ctx context.Context, id GroupID) error {
+	g := d.getOrAddGroup(id)
+	defer g.schedule()
+	return g.sync(ctx)
+}
+
+// SyncAccount reads the account, after which ListGroups has every group that the account lists.
+func (d *Device) SyncAccount(ctx context.Context) error { return d.account.sync(ctx) }
+
+// Sync reads the account, calls SyncGroup for each of its groups and waits for the store. A
+// connected device stays current without this; Sync is for a caller that must know that it is.
+// The account lists a group a moment after the commit that adds the user; SyncGroup has no such lag.
+func (d *Device) Sync(ctx context.Context) error {
+	if err := d.account.sync(ctx); err != nil {
+		return err
+	}
+	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().isMember() && !g.getView().needsJoin() })
+	isCurrent := make([]bool, len(groups))
+	if err := runParallel(ctx, len(groups), maxSmallCalls, func(ctx context.Context, index int) (err error) {
+		isCurrent[index], err = groups[index].compareHead(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
+	err := runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+		if isCurrent[index] {
+			return nil
+		}
+		if err := cmp.Or(d.SyncGroup(ctx, groups[index].id), d.writer.WaitForCapacity(ctx)); !errors.Is(err, ErrNotMember) {
+			return err
+		}
+		return nil
+	})
+	return cmp.Or(err, d.writer.Flush(ctx))
+}

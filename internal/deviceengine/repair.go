@@ -1,0 +1,169 @@
+package deviceengine
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// A malformed commit can lock out every member, and each resync takes an epoch. So one locked-out
+// device, which the service selects, resyncs and then replaces the other members' leaves in one
+// commit. A device does that only for a commit that it has itself failed to process, never because
+// another one asks. See journal/group-repair.md.
+const (
+	// repairDelayPerMember spreads the requests for the lease, and so bounds their rate.
+	repairDelayPerMember  = time.Millisecond
+	minRepairPollInterval = 500 * time.Millisecond
+	// maxSiblingResyncDelay spreads the resyncs of one user's devices, so that usually one commits.
+	maxSiblingResyncDelay = 500 * time.Millisecond
+	// repairWaitTimeout is how long a call of the application waits for a repair before it resyncs.
+	repairWaitTimeout = 20 * time.Second
+	// replacementTimeout ends a replacement of leaves, which the next locked-out device then repeats.
+	replacementTimeout = 2 * time.Minute
+)
+
+// applyMalformedCommit reports a commit that failed with cause, and drops the state.
+func (t *transaction) applyMalformedCommit(record *korvelv1.Record, cause error) {
+	t.addEvent(EventMalformedCommit, record, nil)
+	switch {
+	case record.User == t.group.device.User() || t.coversOwnUpdate(record):
+		// Only siblings derive the keys of the user's leaf, so the other members may have accepted the commit.
+		t.dropState(statusLost, maxSiblingResyncDelay)
+	case isSecretDefect(cause):
+		t.dropState(statusLost, t.scaleByMembers(repairDelayPerMember))
+		t.lockoutEpoch = record.Epoch
+	default:
+		t.dropState(statusLost, t.scaleByMembers(resyncDelayPerMember))
+	}
+}
+
+func (t *transaction) coversOwnUpdate(record *korvelv1.Record) bool {
+	proposals, _ := parseMessages(record.Proposals) // The service has parsed them.
+	return slices.ContainsFunc(proposals, func(proposal *mls.Message) bool {
+		return proposal.Public != nil && mls.LeafIndex(proposal.Public.Sender.Index) == t.mls.OwnIndex()
+	})
+}
+
+// malformedWelcomeError is a secret defect in the Welcome of epoch.
+type malformedWelcomeError struct {
+	error
+	epoch uint64
+}
+
+func (e *malformedWelcomeError) Unwrap() error { return e.error }
+
+// recordMalformedWelcome treats a replacement whose Welcome failed with cause like a malformed commit.
+// The defect may instead be in the own KeyPackage, and two such users would replace each other without
+// end, so a device that has already repaired the group only resyncs.
+func (t *transaction) recordMalformedWelcome(cause error) {
+	if malformed, found := errors.AsType[*malformedWelcomeError](cause); found && !t.group.getView().hasRepaired {
+		t.lockoutEpoch = malformed.epoch
+	}
+}
+
+// isSecretDefect reports a failed check that needs a secret of the group. The service makes all other
+// checks too, so their failure suggests a fault of this device, such as a wrong clock.
+func isSecretDefect(err error) bool {
+	return isAnyError(err, mls.ErrMembershipTag, mls.ErrConfirmationTag, mls.ErrDecrypt, mls.ErrKeyMismatch, mls.ErrMissingSecret)
+}
+
+// repairGroup is the background work of a locked-out device. It ends when another device has restored
+// this one, or this one the others.
+func (g *group) repairGroup(ctx context.Context) error {
+	if err := g.device.waitUntilResumed(ctx); err != nil {
+		return err
+	}
+	for view := g.getView(); view.isLockedOut(); view = g.getView() {
+		if err := g.attemptRepair(ctx, view); errors.Is(err, ErrNotMember) {
+			return errors.Join(err, g.device.account.sync(ctx))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *group) attemptRepair(ctx context.Context, view groupView) error {
+	if view.needsJoin() {
+		return g.device.runDeferred(ctx, estimatedJoinBytes, g.join)
+	}
+	var isGranted bool
+	err := g.device.runDeferred(ctx, estimatedRecordBytes, func(ctx context.Context) (err error) {
+		isGranted, err = g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{AfterSequence: max(view.sequence-1, view.unusableJoin)})
+		return err
+	})
+	if err != nil {
+		return err
+	} else if isGranted {
+		return g.restoreMembers(ctx, view)
+	}
+	pollInterval := minRepairPollInterval + backoff.DrawJitter(2*repairDelayPerMember*time.Duration(view.memberCount))
+	return g.waitForRepair(ctx, pollInterval, groupView.isLockedOut)
+}
+
+func (g *group) callLeaseRepair(ctx context.Context, request *korvelv1.LeaseRepairRequest) (isGranted bool, err error) {
+	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_LeaseRepair{LeaseRepair: request}})
+	g.recordReportedJoin(response.GetRepairLease().GetLatestJoinSequence())
+	return response.GetRepairLease().GetGranted(), err
+}
+
+// restoreMembers is the work of the lease's holder. After a failure the lease is left to expire, which
+// limits the rate at which repairs claim KeyPackages.
+func (g *group) restoreMembers(ctx context.Context, locked groupView) error {
+	g.setRepairing(true)
+	defer g.setRepairing(false)
+	ctx = withPriority(ctx, priorityRefresh)
+	if err := g.ensureCurrentWithoutRepair(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, replacementTimeout)
+	defer cancel()
+	// Without a resync of its own, an earlier holder has restored this device after its term.
+	if g.getView().resyncSequence > locked.resyncSequence {
+		if err := g.replaceUnchangedLeaves(ctx, locked.lockoutEpoch); err != nil {
+			return err
+		}
+	}
+	_, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{Release: true})
+	return err
+}
+
+func (g *group) setRepairing(isRepairing bool) {
+	g.updateView(func(view *groupView) { view.isRepairing, view.hasRepaired = isRepairing, true })
+	g.device.repairChanged.broadcast()
+}
+
+// awaitRepair starts the repair of a locked-out group now, and waits up to repairWaitTimeout. A resync
+// would compete with the repair for an epoch, and the other members could not read what follows it.
+func (g *group) awaitRepair(ctx context.Context) error {
+	g.device.scheduleTask(&g.repairTask, g.repairGroup)
+	return g.waitForRepair(ctx, repairWaitTimeout, groupView.awaitsRepair)
+}
+
+// waitForRepair returns when isPending is false or after timeout, neither of which is an error.
+func (g *group) waitForRepair(ctx context.Context, timeout time.Duration, isPending func(groupView) bool) error {
+	c, err := g.device.getConnection()
+	if err != nil {
+		return err
+	}
+	for expired := time.After(timeout); ; {
+		changed := g.device.repairChanged.getChannel()
+		if !isPending(g.getView()) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-expired:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-c.ctx.Done():
+			return context.Cause(c.ctx)
+		}
+	}
+}

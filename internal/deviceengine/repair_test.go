@@ -1,0 +1,220 @@
+package deviceengine_test
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"testing"
+
+	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// lockedGroup is a group of members and of a compromised device, which is about to lock them out.
+type lockedGroup struct {
+	*compromisedDevice
+	members []*fixture.Device
+}
+
+// createLockedGroup applies firstOptions to the first member.
+func createLockedGroup(h *harness, memberCount int, firstOptions ...option) *lockedGroup {
+	laptop, members := h.enrolUser(), []*fixture.Device{h.enrolUser(firstOptions...)}
+	for len(members) < memberCount {
+		members = append(members, h.enrolUser())
+	}
+	return &lockedGroup{h.stealDevice(laptop, h.createGroup(laptop, members...)), members}
+}
+
+// disconnectOthers leaves only the first member online.
+func (g *lockedGroup) disconnectOthers() {
+	for _, member := range g.members[1:] {
+		member.Disconnect()
+	}
+}
+
+func (g *lockedGroup) connectOthers() {
+	for _, member := range g.members[1:] {
+		member.Connect()
+	}
+}
+
+func (g *lockedGroup) submitMalformedCommit() {
+	result := g.createUnusableCommit(g.Config, g.Groups[g.group].Group, mls.CommitOptions{})
+	g.submitOuterCommit(result.Message, result.GroupInfo)
+}
+
+// submitMalformedWelcome replaces every other member in a commit that is valid as far as they can tell.
+func (g *lockedGroup) submitMalformedWelcome() {
+	var options mls.CommitOptions
+	claimer := g.enrolUser()
+	for index, member := range g.members {
+		claimed, err := claimer.ClaimKeyPackage(g.ctx, member.User())
+		g.requireNoError(err)
+		keyPackage, err := mls.ParseKeyPackage(claimed.Data)
+		g.requireNoError(err)
+		options.Proposals = append(options.Proposals, mls.NewRemoveProposal(mls.LeafIndex(index+1)), mls.NewAddProposal(keyPackage))
+	}
+	result, err := g.Groups[g.group].Group.Commit(options)
+	g.requireNoError(err)
+	result.Welcome.EncryptedGroupInfo[0] ^= 1
+	g.requireSuccess(g.session.Call(g.ctx, &korvelv1.Request{GroupId: g.group[:], Body: &korvelv1.Request_Commit{Commit: &korvelv1.CommitRequest{
+		Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal(), Welcome: (&mls.Message{Welcome: result.Welcome}).Marshal(),
+	}}}))
+}
+
+func (g *lockedGroup) acquireRepairLease() {
+	request := &korvelv1.LeaseRepairRequest{AfterSequence: g.Groups[g.group].Sequence}
+	response, err := g.session.Call(g.ctx, &korvelv1.Request{GroupId: g.group[:], Body: &korvelv1.Request_LeaseRepair{LeaseRepair: request}})
+	if g.requireNoError(err); !response.GetRepairLease().GetGranted() {
+		g.Fatal("the repair lease was refused")
+	}
+}
+
+// requireEpochCount waits until each of devices has the secrets of a later epoch than the compromised
+// device started from, with no call that could start a repair, and compares the number of epochs.
+func (g *lockedGroup) requireEpochCount(expected uint64, devices ...*fixture.Device) {
+	g.Helper()
+	expectedEpoch := g.Groups[g.group].Group.Epoch() + expected
+	for _, d := range devices {
+		g.waitUntil("a member is restored", func() bool {
+			state, err := d.GetGroup(g.group)
+			return err == nil && !state.NeedsResync && state.Epoch >= expectedEpoch
+		})
+	}
+	g.requireDelivery(g.group, devices[0], devices[1:]...)
+	if state, err := devices[0].GetGroup(g.group); err != nil || state.Epoch != expectedEpoch {
+		g.Fatalf("epoch is %d with error %v, expected %d", state.Epoch, err, expectedEpoch)
+	}
+}
+
+// repairEpochCount counts the malformed commit, one resync and one replacement.
+const repairEpochCount = 3
+
+func TestLockedOutMembersAreRestoredInTwoCommits(t *testing.T) {
+	for name, lockOut := range map[string]func(*lockedGroup){
+		"malformed commit":  (*lockedGroup).submitMalformedCommit,
+		"malformed Welcome": (*lockedGroup).submitMalformedWelcome,
+		"lease held by the sender": func(g *lockedGroup) {
+			g.acquireRepairLease()
+			g.submitMalformedCommit()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := createLockedGroup(newHarness(t), 6)
+			// With one device online, the count of epochs does not depend on whether its lease expires.
+			g.disconnectOthers()
+			lockOut(g)
+			g.requireEpochCount(repairEpochCount, g.members[0])
+			g.connectOthers()
+			g.requireEpochCount(repairEpochCount, g.members...)
+		})
+	}
+}
+
+func TestMessagesSentDuringARepairReachEveryMember(t *testing.T) {
+	g := createLockedGroup(newHarness(t), 6)
+	offline, senders := g.members[0], g.members[1:]
+	offline.Disconnect()
+	g.submitMalformedCommit()
+	var sends sync.WaitGroup
+	for _, sender := range senders {
+		g.receiveEvent(sender, deviceengine.EventMalformedCommit)
+		sends.Go(func() {
+			if _, err := sender.Send(g.ctx, g.group, nil); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	sends.Wait()
+	offline.Connect()
+	for range senders {
+		g.receiveEvent(offline, deviceengine.EventMessage)
+	}
+}
+
+func TestRepairLeaseAloneChangesNothing(t *testing.T) {
+	g := createLockedGroup(newHarness(t), 2)
+	g.acquireRepairLease()
+	g.requireSuccess(g.members[0].UpdateLeaf(g.ctx, g.group))
+	g.requireEpochCount(1, g.members...)
+}
+
+// interruptRepair lets only the first member repair, and calls interrupt once it has claimed every KeyPackage.
+func interruptRepair(t *testing.T, interrupt func(*lockedGroup)) *lockedGroup {
+	h := newHarness(t)
+	p := h.startProxy()
+	g := createLockedGroup(h, 4, p.configureDevice)
+	g.disconnectOthers()
+	claimed, resumed, remainingCount := make(chan struct{}), make(chan struct{}), len(g.members)-1
+	defer close(resumed)
+	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		for _, response := range frame.Responses {
+			if response.GetKeyPackage() == nil {
+				continue
+			} else if remainingCount--; remainingCount == 0 {
+				close(claimed)
+				<-resumed
+			}
+		}
+	})
+	g.submitMalformedCommit()
+	select {
+	case <-claimed:
+		interrupt(g)
+	case <-h.ctx.Done():
+		t.Fatal("timeout waiting for the claims")
+	}
+	return g
+}
+
+func TestRepairDoesNotAddARemovedUser(t *testing.T) {
+	g := interruptRepair(t, func(g *lockedGroup) {
+		g.members[1].Connect()
+		g.requireNoError(g.members[1].ResyncGroup(g.ctx, g.group))
+		g.requireSuccess(g.members[1].RemoveMembers(g.ctx, g.group, g.members[3].User()))
+	})
+	g.members[2].Connect()
+	g.requireDelivery(g.group, g.members[0], g.members[1:3]...)
+	if users, err := g.members[0].ListMembers(g.group); err != nil || slices.Contains(users, g.members[3].User()) {
+		t.Fatalf("members are %v with error %v, expected no %s", users, err, g.members[3].User())
+	}
+}
+
+func TestRepairSkipsAKeyPackageThatARevocationHasVoided(t *testing.T) {
+	g := interruptRepair(t, func(g *lockedGroup) {
+		revoked, key := g.stealDevice(g.members[3], g.group), g.members[3].ID()
+		g.requireSuccess(revoked.session.Call(g.ctx, &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: key[:]}}}))
+	})
+	g.requireEpochCount(repairEpochCount, g.members[0])
+	g.members[1].Connect()
+	g.members[2].Connect()
+	g.requireEpochCount(repairEpochCount, g.members[:3]...)
+	secrets, err := g.members[0].ExportSecrets()
+	g.requireNoError(err)
+	_, expected, _ := g.Groups[g.group].Group.Tree().FindLeaf([]byte(g.members[3].User()))
+	if _, actual, err := secrets.Groups[g.group].Group.Tree().FindLeaf([]byte(g.members[3].User())); err != nil || !slices.Equal(actual.EncryptionKey, expected.EncryptionKey) {
+		t.Fatalf("the revoked user's leaf was replaced, or is unreadable: %v", err)
+	}
+}
+
+func TestRepairIsolatesAnInvalidKeyPackage(t *testing.T) {
+	h := newHarness(t)
+	p := h.startProxy()
+	g := createLockedGroup(h, 5, p.configureDevice)
+	g.disconnectOthers()
+	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		for _, response := range frame.Responses {
+			if data := response.GetKeyPackage().GetKeyPackage(); bytes.Contains(data, []byte(g.members[4].User())) {
+				data[len(data)-1] ^= 1
+			}
+		}
+	})
+	g.submitMalformedCommit()
+	// One commit replaces the first two leaves, and another the third.
+	g.requireEpochCount(repairEpochCount+1, g.members[0])
+	g.connectOthers()
+	// The last member resyncs, and finds no leaf to replace.
+	g.requireEpochCount(repairEpochCount+2, g.members...)
+}

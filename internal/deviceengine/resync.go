@@ -1,0 +1,130 @@
+package deviceengine
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// externalKeyVerifierCount is the expected number of members of a large group that verify an epoch's
+// external_pub. Each verification costs a key derivation.
+const externalKeyVerifierCount = 16
+
+// attemptResync submits one external commit that replaces the user's leaf, or adds it after an
+// eviction. It needs only a pruned tree, and does not adopt the result: the device reaches the new
+// epoch by replaying the log or by joining, and both validate the whole tree first.
+func (g *group) attemptResync(ctx context.Context) (result attemptResult, err error) {
+	d := g.device
+	err = d.account.useGeneration(ctx, virtualclient.OperationLeafNode, func(generation generation) error {
+		view := g.getView()
+		request := &korvelv1.GetGroupInfoRequest{Pruned: true, CompressTree: true, Reserve: view.isStale(generation.revocationCount)}
+		response, err := g.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})
+		// A sibling may have refreshed the leaf meanwhile.
+		if err != nil || request.Reserve && !g.getView().isStale(generation.revocationCount) {
+			return err
+		}
+		var prepared *submission
+		err = d.config.Shared.limiter.run(ctx, func() (err error) {
+			prepared, err = g.prepareResync(response.GetGroupInfo(), view.epoch, generation)
+			return err
+		})
+		if err == nil {
+			result, err = g.submit(ctx, prepared)
+		}
+		return err
+	})
+	if err != nil {
+		return result, err
+	}
+	return result, backoff.Sleep(ctx, time.Duration(result.conflict.GetRetryAfterMs())*time.Millisecond)
+}
+
+func (g *group) prepareResync(response *korvelv1.GetGroupInfoResponse, seenEpoch uint64, generation generation) (*submission, error) {
+	d := g.device
+	info, err := mls.ParseGroupInfo(response.GetGroupInfo())
+	if err != nil {
+		return nil, err
+	} else if err := g.checkContext(&info.Context); err != nil {
+		return nil, err
+	} else if info.Context.Epoch < seenEpoch {
+		return nil, fmt.Errorf("%w: GroupInfo has epoch %d, but epoch %d exists", errInvalidResponse, info.Context.Epoch, seenEpoch)
+	}
+	parseTree := mls.ParseTree
+	if response.Pruned {
+		parseTree = mls.ParsePrunedTree
+	}
+	encodedTree, err := korvelv1.DecompressBlock(response.Tree, korvelv1.MaxFrameBytes)
+	if err != nil {
+		return nil, fmt.Errorf("%w: tree: %w", errInvalidResponse, err)
+	}
+	tree, err := parseTree(d.mlsConfig, &info.Context, encodedTree)
+	if err != nil {
+		return nil, err
+	}
+	public, err := mls.NewPublicGroup(d.mlsConfig, info, tree)
+	if err != nil {
+		return nil, err
+	}
+	committed, err := d.keyring.Resync(generation.Generation, public, findLeafInPrunedTree(tree, d.User()))
+	if err != nil {
+		return nil, err
+	}
+	return newCommitSubmission(committed, math.MaxUint64, generation), nil
+}
+
+// findLeafInPrunedTree returns the leaf of user, or mls.NoLeaf. It skips pruned subtrees.
+func findLeafInPrunedTree(tree *mls.Tree, user string) mls.LeafIndex {
+	for index := range mls.LeafIndex(tree.LeafCount()) {
+		if leaf, _ := tree.Leaf(index); leaf != nil && readCredential(leaf.Credential).User == user {
+			return index
+		}
+	}
+	return mls.NoLeaf
+}
+
+// ResyncGroup replaces the user's leaf by external commit. The device does this by itself when it
+// cannot follow the group.
+func (d *Device) ResyncGroup(ctx context.Context, id GroupID) error {
+	g := d.getOrAddGroup(id)
+	defer g.schedule()
+	for attemptCount := 1; ; attemptCount++ {
+		result, err := g.attemptResync(ctx)
+		if err != nil {
+			return err
+		} else if result.accepted.Sequence != 0 {
+			return g.ensureCurrent(ctx)
+		} else if err := waitBeforeResync(ctx, result.conflict, attemptCount); err != nil {
+			return err
+		}
+	}
+}
+
+// waitBeforeResync backs off, unless conflict has reserved the epoch, for which other members wait.
+func waitBeforeResync(ctx context.Context, conflict *korvelv1.Conflict, attemptCount int) error {
+	if conflict.GetReservedMs() > 0 {
+		return nil
+	}
+	return backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay))
+}
+
+// verifyExternalKey schedules a commit, which publishes a new GroupInfo, if publishedKey is not the
+// external_pub of the current epoch. No member could follow a resync against a wrong key. An empty
+// publishedKey is not checked.
+func (t *transaction) verifyExternalKey(publishedKey []byte) {
+	if len(publishedKey) == 0 || rand.N(t.memberCount) >= externalKeyVerifierCount {
+		return
+	}
+	if expectedKey, err := t.mls.ExternalPublicKey(); err == nil && !bytes.Equal(publishedKey, expectedKey) {
+		t.group.device.config.Logger.Warn("GroupInfo has a wrong external_pub", "group", t.group.id, "epoch", t.epoch)
+		t.repairTime = computeDueTime(backoff.DrawJitter(proposalDelayPerMember * time.Duration(min(t.memberCount, externalKeyVerifierCount))))
+	}
+}

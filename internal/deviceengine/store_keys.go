@@ -1,0 +1,25 @@
+package deviceengine
+
+import "korvel.example/korvel/device/store"
+
+// Keys and key prefixes of the store. storepb describes the values.
+const (
+	storeFormatVersion = 1
+
+	accountKey       = "account"
+	pendingPrefix    = "pending/"
+	keyringPrefix    = "keyring/"
+	membershipPrefix = "membership/"
+	progressPrefix   = "progress/"
+	statePrefix      = "state/"
+	chunkPrefix      = "chunk/"
+	deltaPrefix      = "delta/"
+	inboxPrefix      = "inbox/"
+)
+
+// encodeChange returns the change that stores message under key.
+func encodeChange(key string, message interface{ MarshalVT() ([]byte, error) }) store.Change {
+	// The generated encoder has no failure case for proto3 messages.
+	value, _ := message.MarshalVT()
+	return store.Change{Key: key, Value: value}
+}

@@ -1,0 +1,350 @@
+package deviceengine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/deviceengine/storepb"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// Delays per member, which keep the commit rate of a group independent of its size.
+const (
+	proposalDelayPerMember   = 20 * time.Millisecond
+	resyncDelayPerMember     = 250 * time.Millisecond
+	lastResortDelayPerMember = time.Second
+	updateDelayPerMember     = time.Minute
+	maxResyncBackoff         = time.Minute
+)
+
+var (
+	// errNotActive reports that the device does not hold the group's secrets.
+	errNotActive = errors.New("device: no state for the group")
+	// errAccountBehind asks for an account sync before a record is judged unreadable.
+	errAccountBehind = errors.New("device: record refers to an unknown derivation epoch")
+)
+
+// groupState is a group's secret state. With a store, it is loaded on first use.
+type groupState struct {
+	mls *mls.Group
+	// proposals holds the service's proposals of the current epoch.
+	proposals    [][]byte
+	sentMessages []*storepb.SentMessage
+	// pendingCommit saves processing an own commit. It is not stored, because an outer commit can be
+	// processed like a sibling's.
+	pendingCommit *pendingCommit
+	// proposed holds the own Update proposals, which may be committed until the epoch ends.
+	proposed []*ownProposal
+	tree     *storedTree
+}
+
+type pendingCommit struct {
+	body    []byte
+	next    *mls.Group
+	summary *mls.CommitSummary
+	// operation is nil for a commit without a path.
+	operation *virtualclient.Operation
+}
+
+// transaction changes a group's state, cursor and events together.
+type transaction struct {
+	group *group
+	progress
+	groupState
+	events     []Event
+	operations []*virtualclient.Operation
+}
+
+// update runs change on a copy of the state. What change did is kept even if it returns an error.
+func (g *group) update(change func(*transaction) error) error {
+	g.stateMutex.Lock()
+	defer g.stateMutex.Unlock()
+	defer g.cacheState()
+	previous := g.getView().progress
+	if previous.status == statusActive && g.state.mls == nil {
+		if err := g.loadState(); err != nil {
+			return fmt.Errorf("%w: loading group %s: %w", ErrStorage, g.id, err)
+		}
+	}
+	t := &transaction{group: g, progress: previous, groupState: g.state}
+	err := change(t)
+	if t.progress == previous && t.mls == g.state.mls && len(t.sentMessages) == len(g.state.sentMessages) {
+		g.state = t.groupState
+		return err
+	}
+	return cmp.Or(t.commit(), err)
+}
+
+// compute is update in a CPU slot, for an active group.
+func (g *group) compute(ctx context.Context, change func(*transaction) error) error {
+	return g.device.config.Shared.limiter.run(ctx, func() error { return g.updateActive(change) })
+}
+
+// updateActive is update, but returns errNotActive if the group has no state.
+func (g *group) updateActive(change func(*transaction) error) error {
+	return g.update(func(t *transaction) error {
+		if t.status != statusActive {
+			return errNotActive
+		}
+		return change(t)
+	})
+}
+
+func (t *transaction) commit() error {
+	g, d := t.group, t.group.device
+	if err := d.Err(); errors.Is(err, ErrClosed) {
+		return err
+	}
+	changes, err := t.encodeChanges()
+	if err != nil {
+		return fmt.Errorf("%w: encoding group %s: %w", ErrStorage, g.id, err)
+	}
+	d.publish(changes, t.events)
+	g.state = t.groupState
+	g.mutex.Lock()
+	wasLockedOut := g.view.isLockedOut()
+	g.view.progress = t.progress
+	g.view.head = max(g.view.head, t.sequence)
+	g.trimQueue()
+	g.mutex.Unlock()
+	if wasLockedOut {
+		d.repairChanged.broadcast()
+	}
+	// The writer is ordered, so a secret is never deleted from the store before its result is there.
+	for _, operation := range t.operations {
+		d.consumeOperation(operation)
+	}
+	return nil
+}
+
+func (t *transaction) addEvent(kind EventKind, record *korvelv1.Record, plaintext []byte) {
+	t.events = append(t.events, Event{
+		Kind: kind, Group: t.group.id, Sequence: record.Sequence, Epoch: record.Epoch, Sender: record.User, Plaintext: plaintext,
+	})
+}
+
+// reportGap advances the cursor to lastSequence over records that cannot be read (P7).
+func (t *transaction) reportGap(lastSequence uint64) {
+	if lastSequence > t.sequence {
+		t.events = append(t.events, Event{Kind: EventGap, Group: t.group.id, Sequence: t.sequence + 1, LastSequence: lastSequence})
+		t.sequence = lastSequence
+	}
+}
+
+// dropState deletes the group's secrets. A lost group resyncs after a random delay of up to
+// maxDelay, plus a backoff for the case that another holder of the leaf keeps replacing it.
+func (t *transaction) dropState(status groupStatus, maxDelay time.Duration) {
+	g := t.group
+	g.mutex.Lock()
+	g.lossCount = min(g.lossCount+1, 32)
+	delay := backoff.DrawJitter(maxDelay) + backoff.ComputeDelay(2*int(g.lossCount)-1, maxResyncBackoff)
+	g.mutex.Unlock()
+	t.groupState = groupState{tree: t.tree}
+	t.status, t.repairTime, t.updateTime, t.lockoutEpoch = status, computeDueTime(delay), 0, 0
+}
+
+func computeDueTime(delay time.Duration) int64 {
+	return time.Now().Add(delay).UnixMilli()
+}
+
+func (t *transaction) scaleByMembers(delay time.Duration) time.Duration {
+	return delay * time.Duration(t.mls.Tree().MemberCount())
+}
+
+// enterEpoch adopts next. ownLeaf is nil if the own leaf did not change.
+func (t *transaction) enterEpoch(next *mls.Group, ownLeaf *mls.LeafNode, operation *virtualclient.Operation) {
+	for _, proposal := range t.proposed {
+		t.operations = append(t.operations, proposal.operation)
+	}
+	t.mls, t.proposals, t.pendingCommit, t.proposed = next, nil, nil, nil
+	t.status, t.epoch, t.memberCount, t.repairTime = statusActive, next.Epoch(), uint32(next.Tree().MemberCount()), 0
+	t.removeSentMessages(func(sent *storepb.SentMessage) bool { return sent.Epoch+korvelv1.MessageEpochWindow < t.epoch })
+	if operation != nil {
+		t.operations = append(t.operations, operation)
+	}
+	if ownLeaf != nil {
+		own, interval := readCredential(ownLeaf.Credential), t.group.device.config.SelfUpdateInterval
+		t.revocationCount, t.credentialEpoch = own.RevocationCount, own.Epoch
+		t.scheduleSelfUpdate(interval, updateDelayPerMember)
+	}
+}
+
+func (t *transaction) scheduleSelfUpdate(minDelay, delayPerMember time.Duration) {
+	t.updateTime = 0
+	if interval := t.group.device.config.SelfUpdateInterval; interval > 0 {
+		t.updateTime = computeDueTime(minDelay + backoff.DrawJitter(min(minDelay/4+t.scaleByMembers(delayPerMember), interval)))
+	}
+}
+
+func (t *transaction) removeSentMessages(matches func(*storepb.SentMessage) bool) {
+	if t.sentMessages = slices.DeleteFunc(slices.Clone(t.sentMessages), matches); len(t.sentMessages) == 0 {
+		t.sentMessages = nil
+	}
+}
+
+// isTransient reports a failure that says nothing about the input, which is therefore retried.
+func isTransient(err error) bool {
+	return isAnyError(err, mls.ErrStorage, ErrStorage, credential.ErrUnknownIssuer)
+}
+
+// applyRecord applies the record after the cursor. isAccountCurrent reports that the account was
+// synced after the record was written.
+func (t *transaction) applyRecord(record *korvelv1.Record, isAccountCurrent bool) (err error) {
+	switch {
+	case record.Epoch > t.epoch:
+		// A commit was in an expired part of the log.
+		t.dropState(statusLost, 0)
+		return nil
+	case record.Kind == korvelv1.Record_MESSAGE:
+		err = t.applyMessage(record)
+	case record.Kind == korvelv1.Record_COMMIT:
+		err = t.applyCommit(record, isAccountCurrent)
+	case record.Kind == korvelv1.Record_PROPOSAL:
+		t.addProposals(record.Body)
+	}
+	if err == nil {
+		t.sequence = record.Sequence
+	}
+	return err
+}
+
+func (t *transaction) addProposals(proposals ...[]byte) {
+	t.proposals = slices.Concat(t.proposals, proposals)
+	if references, _ := t.selectProposals(proposals, nil); len(references) > 0 && t.repairTime == 0 {
+		t.repairTime = computeDueTime(backoff.DrawJitter(t.scaleByMembers(proposalDelayPerMember)))
+	}
+}
+
+func computeMessageDigest(body []byte) []byte {
+	digest := sha256.Sum256(body)
+	return digest[:]
+}
+
+func (t *transaction) applyMessage(record *korvelv1.Record) error {
+	if d := t.group.device; len(t.sentMessages) > 0 && record.User == d.User() {
+		digest := computeMessageDigest(record.Body)
+		matches := func(sent *storepb.SentMessage) bool { return bytes.Equal(sent.Digest, digest) }
+		if index := slices.IndexFunc(t.sentMessages, matches); index >= 0 {
+			t.mls = t.mls.ReleaseSendingKey(t.sentMessages[index].Epoch, t.sentMessages[index].Generation)
+			t.removeSentMessages(matches)
+			return nil
+		}
+	}
+	plaintext, err := t.decryptMessage(record)
+	if isTransient(err) {
+		return err
+	} else if err != nil {
+		t.reportGap(record.Sequence)
+	} else {
+		t.addEvent(EventMessage, record, plaintext)
+	}
+	return nil
+}
+
+func (t *transaction) decryptMessage(record *korvelv1.Record) ([]byte, error) {
+	message, err := mls.ParseMessage(record.Body)
+	if err != nil {
+		return nil, err
+	}
+	next, decrypted, err := t.mls.Decrypt(message)
+	if err != nil {
+		return nil, err
+	}
+	// No member may relay for another, whose device could be revoked.
+	if signer := readCredential(decrypted.SenderLeaf.Credential).User; signer != record.User {
+		return nil, fmt.Errorf("%w: user %q submitted a message of user %q", mls.ErrInvalidSender, record.User, signer)
+	}
+	t.mls = next
+	return decrypted.Plaintext, nil
+}
+
+func (t *transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool) error {
+	d := t.group.device
+	processed, err := t.processCommit(record)
+	switch {
+	case err == nil:
+		t.adoptCommit(record, processed)
+		return nil
+	case isTransient(err):
+		return err
+	case errors.Is(err, virtualclient.ErrUnknownEpoch) && !isAccountCurrent:
+		return errAccountBehind
+	case errors.Is(err, mls.ErrRemoved):
+		t.applyOwnRemoval(record)
+		return nil
+	case isAnyError(err, virtualclient.ErrUnknownEpoch, virtualclient.ErrGenerationConsumed, mls.ErrMissingProposal):
+		d.config.Logger.Warn("secrets of a commit are unavailable", "group", t.group.id, "sequence", record.Sequence, "error", err)
+		t.dropState(statusLost, 0)
+	default:
+		d.config.Logger.Warn("malformed commit", "group", t.group.id, "sequence", record.Sequence, "error", err)
+		t.applyMalformedCommit(record, err)
+	}
+	t.epoch = max(t.epoch, record.Epoch+1)
+	return nil
+}
+
+func (t *transaction) processCommit(record *korvelv1.Record) (virtualclient.Processed, error) {
+	if pending := t.pendingCommit; pending != nil && bytes.Equal(pending.body, record.Body) {
+		next, err := pending.next.WithPastEpochsFrom(t.mls)
+		return virtualclient.Processed{Group: next, Summary: pending.summary, Operation: pending.operation}, err
+	}
+	d := t.group.device
+	commit, err := d.config.Shared.parseCommit(record.Body)
+	if err != nil {
+		return virtualclient.Processed{}, err
+	}
+	proposals, err := parseMessages(slices.Concat(t.proposals, record.Proposals))
+	if err != nil {
+		return virtualclient.Processed{}, err
+	}
+	return d.keyring.ProcessCommit(t.mls, commit, proposals)
+}
+
+func parseMessages(bodies [][]byte) (messages []*mls.Message, err error) {
+	messages = make([]*mls.Message, len(bodies))
+	for index, body := range bodies {
+		if messages[index], err = mls.ParseMessage(body); err != nil {
+			return nil, err
+		}
+	}
+	return messages, nil
+}
+
+func (t *transaction) adoptCommit(record *korvelv1.Record, processed virtualclient.Processed) {
+	d, next, previousCount := t.group.device, processed.Group, t.revocationCount
+	endsWindow := len(processed.Summary.Removed) > 0
+	var ownLeaf *mls.LeafNode
+	for _, change := range processed.Summary.Updated {
+		if change.Index == next.OwnIndex() {
+			ownLeaf = change.New
+		}
+		if !endsWindow && !bytes.Equal(change.Old.Credential.Identity, change.New.Credential.Identity) {
+			endsWindow = readCredential(change.New.Credential).Refreshes(readCredential(change.Old.Credential))
+		}
+	}
+	if endsWindow {
+		// I4: no message of an earlier epoch follows a refresh or a removal.
+		next = next.DropPastEpochs()
+	}
+	t.markCoveredProposals(record)
+	t.enterEpoch(next, ownLeaf, processed.Operation)
+	t.verifyExternalKey(record.ExternalPub)
+	isRefresh := t.revocationCount > previousCount
+	if isRefresh {
+		d.refresher.recordProgress()
+	}
+	d.observe(Observation{
+		Kind: ObservedCommit, Group: t.group.id, Sequence: record.Sequence, Epoch: record.Epoch, Sender: record.User,
+		Commit: record.Body, EpochAuthenticator: next.EpochAuthenticator(), Refresh: isRefresh, External: processed.Summary.External,
+	})
+}
