@@ -1,51 +1,87 @@
 package device
 
-import "korvel.example/korvel/internal/deviceengine"
+import (
+	"context"
 
-type (
-	Device     = deviceengine.Device
-	Link       = deviceengine.Link
-	Config     = deviceengine.Config
-	Shared     = deviceengine.Shared
-	SignInFunc = deviceengine.SignInFunc
-	ID         = deviceengine.ID
-	GroupID    = deviceengine.GroupID
-	GroupState = deviceengine.GroupState
-	Position   = deviceengine.Position
-	Change     = deviceengine.Change
-	KeyPackage = deviceengine.KeyPackage
-	Event      = deviceengine.Event
-	EventKind  = deviceengine.EventKind
+	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/deviceengine"
 )
 
-const (
-	MaxPlaintextBytes    = deviceengine.MaxPlaintextBytes
-	EventMessage         = deviceengine.EventMessage
-	EventGap             = deviceengine.EventGap
-	EventJoined          = deviceengine.EventJoined
-	EventRemoved         = deviceengine.EventRemoved
-	EventMalformedCommit = deviceengine.EventMalformedCommit
-)
+// Device is one device of a user.
+type Device struct{ engine *deviceengine.Device }
 
-var (
-	Open                  = deviceengine.Open
-	Enrol                 = deviceengine.Enrol
-	Recover               = deviceengine.Recover
-	BeginLink             = deviceengine.BeginLink
-	NewShared             = deviceengine.NewShared
-	NewGroupID            = deviceengine.NewGroupID
-	ParseGroupID          = deviceengine.ParseGroupID
-	ErrClosed             = deviceengine.ErrClosed
-	ErrOffline            = deviceengine.ErrOffline
-	ErrNotEnrolled        = deviceengine.ErrNotEnrolled
-	ErrAlreadyEnrolled    = deviceengine.ErrAlreadyEnrolled
-	ErrRevoked            = deviceengine.ErrRevoked
-	ErrDeactivated        = deviceengine.ErrDeactivated
-	ErrNotMember          = deviceengine.ErrNotMember
-	ErrAlreadyMember      = deviceengine.ErrAlreadyMember
-	ErrKeyPackageRejected = deviceengine.ErrKeyPackageRejected
-	ErrNoKeyPackage       = deviceengine.ErrNoKeyPackage
-	ErrInvalidArgument    = deviceengine.ErrInvalidArgument
-	ErrUnknownLinkCode    = deviceengine.ErrUnknownLinkCode
-	ErrStorage            = deviceengine.ErrStorage
-)
+// ID identifies a device. It is the device's Ed25519 public key.
+type ID = credential.DeviceID
+
+func wrapDevice(engine *deviceengine.Device, err error) (*Device, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &Device{engine}, nil
+}
+
+// Enrol creates the account of config.User with this as its first device. When it returns, other
+// users can add the user to groups. After a failure or crash, call it again with the same store.
+func Enrol(ctx context.Context, config Config) (*Device, error) {
+	return wrapDevice(deviceengine.Enrol(ctx, config.buildEngineConfig()))
+}
+
+// Recover is Enrol for a user who has lost every device. It revokes them all, and resyncs each of
+// the user's groups in the background. Earlier messages are reported as gaps.
+func Recover(ctx context.Context, config Config) (*Device, error) {
+	return wrapDevice(deviceengine.Recover(ctx, config.buildEngineConfig()))
+}
+
+// Open resumes the device in config.Store and connects it. It does not wait for the network, and
+// loads a group's secrets and tree on first use.
+func Open(config Config) (*Device, error) {
+	return wrapDevice(deviceengine.Open(config.buildEngineConfig()))
+}
+
+// ID returns the device's identifier.
+func (d *Device) ID() ID {
+	return d.engine.ID()
+}
+
+// User returns the name of the device's account.
+func (d *Device) User() string {
+	return d.engine.User()
+}
+
+// Err returns why the device has stopped (ErrClosed, ErrRevoked, ErrDeactivated or ErrStorage), or nil.
+func (d *Device) Err() error {
+	return d.engine.Err()
+}
+
+// Connect resumes work after Disconnect. It does not wait for the network.
+func (d *Device) Connect() {
+	d.engine.Connect()
+}
+
+// Disconnect closes the session and ends all background work. The state is kept.
+func (d *Device) Disconnect() {
+	d.engine.Disconnect()
+}
+
+// Close stops the device and waits until its state is durable.
+func (d *Device) Close() error {
+	return d.engine.Close()
+}
+
+// Sync reads the account, calls SyncGroup for each of its groups and waits for the store. A
+// connected device stays current without this; Sync is for a caller that must know that it is.
+// The account lists a group a moment after the commit that adds the user; SyncGroup has no such lag.
+func (d *Device) Sync(ctx context.Context) error {
+	return d.engine.Sync(ctx)
+}
+
+// SyncAccount reads the account, after which ListGroups has every group that the account lists.
+func (d *Device) SyncAccount(ctx context.Context) error {
+	return d.engine.SyncAccount(ctx)
+}
+
+// ComputeStateDigest returns a hash of the revocation count and of every group's epoch
+// authenticator. Siblings that have converged have equal digests.
+func (d *Device) ComputeStateDigest() ([]byte, error) {
+	return d.engine.ComputeStateDigest()
+}

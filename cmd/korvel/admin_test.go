@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -57,7 +57,7 @@ func (h adminHarness) runAdmin(expectedExitCode int, expectedPattern string, arg
 
 // createUser enrols a laptop and returns the user's phone.
 func (h adminHarness) createUser(user string) *fixture.Device {
-	laptop, err := h.StartDevice(h.ctx, device.Enrol, h.BuildConfig(user, "laptop"))
+	laptop, err := h.StartDevice(h.ctx, deviceengine.Enrol, h.BuildConfig(user, "laptop"))
 	h.requireNoError(err)
 	phone, err := h.StartDevice(h.ctx, laptop.LinkSibling, h.BuildConfig(user, "phone\u202e"))
 	h.requireNoError(err)

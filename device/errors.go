@@ -1,0 +1,24 @@
+package device
+
+import (
+	"korvel.example/korvel/internal/deviceengine"
+)
+
+// The errors that an application can act on. A refusal by the service also wraps a *korvelv1.Error.
+var (
+	ErrClosed             = deviceengine.ErrClosed
+	ErrOffline            = deviceengine.ErrOffline
+	ErrNotEnrolled        = deviceengine.ErrNotEnrolled
+	ErrAlreadyEnrolled    = deviceengine.ErrAlreadyEnrolled
+	ErrRevoked            = deviceengine.ErrRevoked
+	ErrDeactivated        = deviceengine.ErrDeactivated
+	ErrNotMember          = deviceengine.ErrNotMember
+	ErrAlreadyMember      = deviceengine.ErrAlreadyMember
+	ErrKeyPackageRejected = deviceengine.ErrKeyPackageRejected
+	ErrNoKeyPackage       = deviceengine.ErrNoKeyPackage
+	ErrInvalidArgument    = deviceengine.ErrInvalidArgument
+	ErrUnknownLinkCode    = deviceengine.ErrUnknownLinkCode
+	// ErrStorage reports a failed store operation or invalid stored data. A failed write stops the
+	// Device; the store keeps its last consistent state.
+	ErrStorage = deviceengine.ErrStorage
+)

@@ -1,0 +1,58 @@
+package device
+
+import (
+	"context"
+
+	"korvel.example/korvel/internal/deviceengine"
+)
+
+// MaxPlaintextBytes bounds the plaintext of one message.
+const MaxPlaintextBytes = deviceengine.MaxPlaintextBytes
+
+// Event is an item for the application. The events of a group are in log order. Its fields are:
+//
+//	Kind         EventKind
+//	Group        GroupID
+//	Sequence     uint64 // the position in the group's log
+//	LastSequence uint64 // the inclusive end of an EventGap
+//	Epoch        uint64 // the epoch in which the record was sent
+//	Sender       string
+//	Plaintext    []byte
+type Event = deviceengine.Event
+
+// EventKind says what an Event reports. Its String and text encoding are its name in snake case.
+type EventKind = deviceengine.EventKind
+
+// The values of EventKind.
+const (
+	// EventMessage is an application message of another member or of a sibling. A device does not
+	// receive its own messages.
+	EventMessage = deviceengine.EventMessage
+	// EventGap reports that the records from Sequence to LastSequence cannot be read.
+	EventGap = deviceengine.EventGap
+	// EventJoined reports that this device reads the group after Sequence.
+	EventJoined = deviceengine.EventJoined
+	// EventRemoved reports that the user's leaf was removed.
+	EventRemoved = deviceengine.EventRemoved
+	// EventMalformedCommit reports a commit of Sender that this device cannot process. The
+	// device recovers by itself.
+	EventMalformedCommit = deviceengine.EventMalformedCommit
+)
+
+// Send encrypts plaintext for the group and returns once the message is durable in its log.
+func (d *Device) Send(ctx context.Context, id GroupID, plaintext []byte) (Position, error) {
+	return d.engine.Send(ctx, id, plaintext)
+}
+
+// Receive waits for the next event. An event is returned only once it is durable together with the
+// state that decrypted it, and is returned again after a restart until it is acknowledged. ctx
+// ends only the wait on an empty inbox, so calls with a cancelled ctx drain the inbox.
+func (d *Device) Receive(ctx context.Context) (Event, error) {
+	return d.engine.Receive(ctx)
+}
+
+// Acknowledge durably deletes events, which Receive returned, from the inbox. One call costs one
+// disk synchronisation, whatever the number of events.
+func (d *Device) Acknowledge(events ...Event) error {
+	return d.engine.Acknowledge(events...)
+}

@@ -1,0 +1,34 @@
+package device
+
+import (
+	"korvel.example/korvel/internal/deviceengine"
+)
+
+// Observation is one protocol step, for Config.Observe. Its slices must not be modified. Its fields are:
+//
+//	Kind               ObservationKind
+//	Group              GroupID
+//	Sequence, Epoch    uint64 // of Commit; Sequence is zero in an attempt
+//	Sender             string
+//	Commit             []byte // the MLSMessage
+//	EpochAuthenticator []byte // of the epoch that Commit starts
+//	Refresh, External  bool   // Refresh: Commit raises the revocation count of this user's leaf
+//	EpochID            []byte // this and the next two are set with ObservedGeneration
+//	OperationType      uint8
+//	Generation         uint32
+type Observation = deviceengine.Observation
+
+// ObservationKind says what an Observation reports.
+type ObservationKind = deviceengine.ObservationKind
+
+// The values of ObservationKind.
+const (
+	// ObservedCommitAttempt precedes the submission of a new commit or Update proposal.
+	ObservedCommitAttempt = deviceengine.ObservedCommitAttempt
+	// ObservedCommit follows the application of any member's commit.
+	ObservedCommit = deviceengine.ObservedCommit
+	// ObservedJoin follows a join. Epoch is the epoch that was joined.
+	ObservedJoin = deviceengine.ObservedJoin
+	// ObservedGeneration reports that the device took an operation generation.
+	ObservedGeneration = deviceengine.ObservedGeneration
+)

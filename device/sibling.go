@@ -1,0 +1,60 @@
+package device
+
+import (
+	"context"
+
+	"korvel.example/korvel/internal/deviceengine"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// Link is a new device that waits for a sibling's approval. Wait and Close must not overlap.
+type Link struct{ engine *deviceengine.Link }
+
+// BeginLink registers this device with the account of config.User, to be approved by a sibling.
+func BeginLink(ctx context.Context, config Config) (*Link, error) {
+	engine, err := deviceengine.BeginLink(ctx, config.buildEngineConfig())
+	if err != nil {
+		return nil, err
+	}
+	return &Link{engine}, nil
+}
+
+// Code returns the text, also suitable for a QR code, to pass to ApproveLink on a sibling. It is a
+// fingerprint of this device's key and is not secret.
+func (l *Link) Code() string { return l.engine.Code() }
+
+// Wait returns the Device once a sibling has approved it and its groups are imported. On an error
+// the Link is closed; if the approval had arrived, Open resumes the device.
+func (l *Link) Wait(ctx context.Context) (*Device, error) { return wrapDevice(l.engine.Wait(ctx)) }
+
+// Close abandons the link. It does nothing after Wait has returned the Device.
+func (l *Link) Close() error { return l.engine.Close() }
+
+// ApproveLink adds the device that shows code, and transfers the state of every group to it.
+func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
+	return d.engine.ApproveLink(ctx, code)
+}
+
+// ListDevices returns the user's linking, active and revoked devices.
+func (d *Device) ListDevices(ctx context.Context) ([]*korvelv1.Device, error) {
+	return d.engine.ListDevices(ctx)
+}
+
+// Revoke revokes one of the user's devices, which needs a sign-in unless it is this one. It returns
+// once the revocation is recorded. The refresh runs in the background: see WatchRevocation.
+func (d *Device) Revoke(ctx context.Context, id ID) (*korvelv1.RevocationStatus, error) {
+	return d.engine.Revoke(ctx, id)
+}
+
+// GetRevocation returns the service's status of the revocation of id, with the pending groups.
+func (d *Device) GetRevocation(ctx context.Context, id ID) (*korvelv1.RevocationStatus, error) {
+	return d.engine.GetRevocation(ctx, id)
+}
+
+// WatchRevocation waits until id is revoked and the service reports that as done. It passes
+// each status, without the pending groups, to report, which may be nil.
+func (d *Device) WatchRevocation(
+	ctx context.Context, id ID, report func(*korvelv1.RevocationStatus),
+) (*korvelv1.RevocationStatus, error) {
+	return d.engine.WatchRevocation(ctx, id, report)
+}
