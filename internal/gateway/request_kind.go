@@ -81,6 +81,7 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "leave", destination: destinationGroup},
 	{name: "cancel_rejoin", destination: destinationGroup},
 	{name: "lease_repair", destination: destinationGroup},
+	{name: "await_unseal", destination: destinationGroup, waitsInShard: true},
 })
 
 func indexRequestKinds(kinds []requestKind) (byNumber [64]*requestKind) {

@@ -250,6 +250,8 @@ const (
 	PendingGroup_AWAITING_REFRESH  PendingGroup_Reason = 2
 	PendingGroup_JOIN_UNRESOLVED   PendingGroup_Reason = 3
 	PendingGroup_EVICTION_PROPOSED PendingGroup_Reason = 4
+	// The user is evicted, and the group has yet to learn that the device is revoked.
+	PendingGroup_AWAITING_SEAL PendingGroup_Reason = 5
 )
 
 // Enum value maps for PendingGroup_Reason.
@@ -260,6 +262,7 @@ var (
 		2: "AWAITING_REFRESH",
 		3: "JOIN_UNRESOLVED",
 		4: "EVICTION_PROPOSED",
+		5: "AWAITING_SEAL",
 	}
 	PendingGroup_Reason_value = map[string]int32{
 		"UNSPECIFIED":       0,
@@ -267,6 +270,7 @@ var (
 		"AWAITING_REFRESH":  2,
 		"JOIN_UNRESOLVED":   3,
 		"EVICTION_PROPOSED": 4,
+		"AWAITING_SEAL":     5,
 	}
 )
 
@@ -542,8 +546,10 @@ type Membership struct {
 	// The revocation count in the leaf's credential.
 	RevocationCount uint64 `protobuf:"varint,3,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	// The group's log sequences of the latest change and the latest join.
-	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	JoinSequence  uint64 `protobuf:"varint,5,opt,name=join_sequence,json=joinSequence,proto3" json:"join_sequence,omitempty"`
+	Sequence     uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	JoinSequence uint64 `protobuf:"varint,5,opt,name=join_sequence,json=joinSequence,proto3" json:"join_sequence,omitempty"`
+	// Another member's commit made the latest change, by covering the user's Update proposal.
+	Delegated     bool `protobuf:"varint,6,opt,name=delegated,proto3" json:"delegated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,10 +619,20 @@ func (x *Membership) GetJoinSequence() uint64 {
 	return 0
 }
 
+func (x *Membership) GetDelegated() bool {
+	if x != nil {
+		return x.Delegated
+	}
+	return false
+}
+
 type PendingGroup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       []byte                 `protobuf:"bytes,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Reason        PendingGroup_Reason    `protobuf:"varint,2,opt,name=reason,proto3,enum=korvel.v1.PendingGroup_Reason" json:"reason,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId []byte                 `protobuf:"bytes,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Reason  PendingGroup_Reason    `protobuf:"varint,2,opt,name=reason,proto3,enum=korvel.v1.PendingGroup_Reason" json:"reason,omitempty"`
+	// The group accepts no message that the revoked device's keys decrypt (P8). False until the
+	// group's shard has confirmed that, and so while the shard is unavailable.
+	Sealed        bool `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +681,13 @@ func (x *PendingGroup) GetReason() PendingGroup_Reason {
 	return PendingGroup_UNSPECIFIED
 }
 
+func (x *PendingGroup) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
 type RevocationStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The count that this revocation produced, which identifies it within the account.
@@ -678,6 +701,12 @@ type RevocationStatus struct {
 	// Filled only on request.
 	Pending        []*PendingGroup `protobuf:"bytes,8,rep,name=pending,proto3" json:"pending,omitempty"`
 	ReportedUnixMs int64           `protobuf:"varint,9,opt,name=reported_unix_ms,json=reportedUnixMs,proto3" json:"reported_unix_ms,omitempty"`
+	// Every group is sealed or finished (P8). It never becomes false again, and done implies it.
+	Sealed bool `protobuf:"varint,10,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// The pending groups that are not sealed. An upper bound unless pending is filled.
+	UnsealedCount uint32 `protobuf:"varint,11,opt,name=unsealed_count,json=unsealedCount,proto3" json:"unsealed_count,omitempty"`
+	// The part of refreshed_count that other members' commits carried.
+	DelegatedCount uint32 `protobuf:"varint,12,opt,name=delegated_count,json=delegatedCount,proto3" json:"delegated_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -775,6 +804,27 @@ func (x *RevocationStatus) GetReportedUnixMs() int64 {
 	return 0
 }
 
+func (x *RevocationStatus) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
+func (x *RevocationStatus) GetUnsealedCount() uint32 {
+	if x != nil {
+		return x.UnsealedCount
+	}
+	return 0
+}
+
+func (x *RevocationStatus) GetDelegatedCount() uint32 {
+	if x != nil {
+		return x.DelegatedCount
+	}
+	return 0
+}
+
 // AccountUpdate is the reply to SyncAccountRequest, and is pushed to every active session.
 // A device whose cursors are behind what a push continues from calls SyncAccount.
 type AccountUpdate struct {
@@ -796,8 +846,10 @@ type AccountUpdate struct {
 	KeyPackageCount uint32 `protobuf:"varint,13,opt,name=key_package_count,json=keyPackageCount,proto3" json:"key_package_count,omitempty"`
 	// False also when the last-resort KeyPackage expires within 30 days or lacks the newest credential.
 	HasLastResort bool `protobuf:"varint,14,opt,name=has_last_resort,json=hasLastResort,proto3" json:"has_last_resort,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a push: sealed groups in which a member is waiting. Refresh these first.
+	UrgentGroupIds [][]byte `protobuf:"bytes,20,rep,name=urgent_group_ids,json=urgentGroupIds,proto3" json:"urgent_group_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AccountUpdate) Reset() {
@@ -905,6 +957,13 @@ func (x *AccountUpdate) GetHasLastResort() bool {
 		return x.HasLastResort
 	}
 	return false
+}
+
+func (x *AccountUpdate) GetUrgentGroupIds() [][]byte {
+	if x != nil {
+		return x.UrgentGroupIds
+	}
+	return nil
 }
 
 type SyncAccountRequest struct {
@@ -2078,29 +2137,32 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\rINNER_MESSAGE\x10\x03\x12\x16\n" +
 	"\x12KEY_PACKAGE_UPLOAD\x10\x04\x12\x0e\n" +
 	"\n" +
-	"REVOCATION\x10\x05\"\x86\x02\n" +
+	"REVOCATION\x10\x05\"\xa4\x02\n" +
 	"\n" +
 	"Membership\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12#\n" +
-	"\rjoin_sequence\x18\x05 \x01(\x04R\fjoinSequence\">\n" +
+	"\rjoin_sequence\x18\x05 \x01(\x04R\fjoinSequence\x12\x1c\n" +
+	"\tdelegated\x18\x06 \x01(\bR\tdelegated\">\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
 	"\x06MEMBER\x10\x01\x12\v\n" +
 	"\aREMOVED\x10\x02\x12\v\n" +
-	"\aEVICTED\x10\x03\"\xd4\x01\n" +
+	"\aEVICTED\x10\x03\"\x80\x02\n" +
 	"\fPendingGroup\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x126\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x1e.korvel.v1.PendingGroup.ReasonR\x06reason\"q\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x1e.korvel.v1.PendingGroup.ReasonR\x06reason\x12\x16\n" +
+	"\x06sealed\x18\x03 \x01(\bR\x06sealed\"\x84\x01\n" +
 	"\x06Reason\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10AWAITING_SIBLING\x10\x01\x12\x14\n" +
 	"\x10AWAITING_REFRESH\x10\x02\x12\x13\n" +
 	"\x0fJOIN_UNRESOLVED\x10\x03\x12\x15\n" +
-	"\x11EVICTION_PROPOSED\x10\x04\"\xe4\x02\n" +
+	"\x11EVICTION_PROPOSED\x10\x04\x12\x11\n" +
+	"\rAWAITING_SEAL\x10\x05\"\xcc\x03\n" +
 	"\x10RevocationStatus\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x1d\n" +
 	"\n" +
@@ -2111,7 +2173,11 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\revicted_count\x18\x06 \x01(\rR\fevictedCount\x12#\n" +
 	"\rpending_count\x18\a \x01(\rR\fpendingCount\x121\n" +
 	"\apending\x18\b \x03(\v2\x17.korvel.v1.PendingGroupR\apending\x12(\n" +
-	"\x10reported_unix_ms\x18\t \x01(\x03R\x0ereportedUnixMs\"\x84\x04\n" +
+	"\x10reported_unix_ms\x18\t \x01(\x03R\x0ereportedUnixMs\x12\x16\n" +
+	"\x06sealed\x18\n" +
+	" \x01(\bR\x06sealed\x12%\n" +
+	"\x0eunsealed_count\x18\v \x01(\rR\runsealedCount\x12'\n" +
+	"\x0fdelegated_count\x18\f \x01(\rR\x0edelegatedCount\"\xae\x04\n" +
 	"\rAccountUpdate\x12#\n" +
 	"\rhead_sequence\x18\x01 \x01(\x04R\fheadSequence\x122\n" +
 	"\arecords\x18\x02 \x03(\v2\x18.korvel.v1.AccountRecordR\arecords\x128\n" +
@@ -2124,7 +2190,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"sessionIds\x12\x19\n" +
 	"\bhas_more\x18\f \x01(\bR\ahasMore\x12*\n" +
 	"\x11key_package_count\x18\r \x01(\rR\x0fkeyPackageCount\x12&\n" +
-	"\x0fhas_last_resort\x18\x0e \x01(\bR\rhasLastResort\"u\n" +
+	"\x0fhas_last_resort\x18\x0e \x01(\bR\rhasLastResort\x12(\n" +
+	"\x10urgent_group_ids\x18\x14 \x03(\fR\x0eurgentGroupIds\"u\n" +
 	"\x12SyncAccountRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x128\n" +
 	"\x18after_membership_version\x18\x02 \x01(\x04R\x16afterMembershipVersion\"O\n" +

@@ -115,6 +115,7 @@ func (m *Membership) CloneVT() *Membership {
 	r.RevocationCount = m.RevocationCount
 	r.Sequence = m.Sequence
 	r.JoinSequence = m.JoinSequence
+	r.Delegated = m.Delegated
 	if rhs := m.GroupId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -137,6 +138,7 @@ func (m *PendingGroup) CloneVT() *PendingGroup {
 	}
 	r := new(PendingGroup)
 	r.Reason = m.Reason
+	r.Sealed = m.Sealed
 	if rhs := m.GroupId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -165,6 +167,9 @@ func (m *RevocationStatus) CloneVT() *RevocationStatus {
 	r.EvictedCount = m.EvictedCount
 	r.PendingCount = m.PendingCount
 	r.ReportedUnixMs = m.ReportedUnixMs
+	r.Sealed = m.Sealed
+	r.UnsealedCount = m.UnsealedCount
+	r.DelegatedCount = m.DelegatedCount
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -225,6 +230,15 @@ func (m *AccountUpdate) CloneVT() *AccountUpdate {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.SessionIds = tmpContainer
+	}
+	if rhs := m.UrgentGroupIds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.UrgentGroupIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -919,6 +933,16 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Delegated {
+		i--
+		if m.Delegated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.JoinSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JoinSequence))
 		i--
@@ -979,6 +1003,16 @@ func (m *PendingGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Sealed {
+		i--
+		if m.Sealed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Reason != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reason))
 		i--
@@ -1023,6 +1057,26 @@ func (m *RevocationStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DelegatedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelegatedCount))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.UnsealedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsealedCount))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Sealed {
+		i--
+		if m.Sealed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ReportedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedUnixMs))
@@ -1120,6 +1174,17 @@ func (m *AccountUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UrgentGroupIds) > 0 {
+		for iNdEx := len(m.UrgentGroupIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UrgentGroupIds[iNdEx])
+			copy(dAtA[i:], m.UrgentGroupIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UrgentGroupIds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.HasLastResort {
 		i--
@@ -2352,6 +2417,9 @@ func (m *Membership) SizeVT() (n int) {
 	if m.JoinSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.JoinSequence))
 	}
+	if m.Delegated {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2368,6 +2436,9 @@ func (m *PendingGroup) SizeVT() (n int) {
 	}
 	if m.Reason != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reason))
+	}
+	if m.Sealed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2409,6 +2480,15 @@ func (m *RevocationStatus) SizeVT() (n int) {
 	}
 	if m.ReportedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportedUnixMs))
+	}
+	if m.Sealed {
+		n += 2
+	}
+	if m.UnsealedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnsealedCount))
+	}
+	if m.DelegatedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DelegatedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2465,6 +2545,12 @@ func (m *AccountUpdate) SizeVT() (n int) {
 	}
 	if m.HasLastResort {
 		n += 2
+	}
+	if len(m.UrgentGroupIds) > 0 {
+		for _, b := range m.UrgentGroupIds {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3544,6 +3630,26 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delegated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Delegated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3648,6 +3754,26 @@ func (m *PendingGroup) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sealed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3898,6 +4024,64 @@ func (m *RevocationStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReportedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sealed = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsealedCount", wireType)
+			}
+			m.UnsealedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsealedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelegatedCount", wireType)
+			}
+			m.DelegatedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelegatedCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4266,6 +4450,38 @@ func (m *AccountUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLastResort = bool(v != 0)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UrgentGroupIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UrgentGroupIds = append(m.UrgentGroupIds, make([]byte, postIndex-iNdEx))
+			copy(m.UrgentGroupIds[len(m.UrgentGroupIds)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

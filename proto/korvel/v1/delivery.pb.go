@@ -554,6 +554,7 @@ type Request struct {
 	//	*Request_Leave
 	//	*Request_CancelRejoin
 	//	*Request_LeaseRepair
+	//	*Request_AwaitUnseal
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -878,6 +879,15 @@ func (x *Request) GetLeaseRepair() *LeaseRepairRequest {
 	return nil
 }
 
+func (x *Request) GetAwaitUnseal() *AwaitUnsealRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_AwaitUnseal); ok {
+			return x.AwaitUnseal
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -998,6 +1008,10 @@ type Request_LeaseRepair struct {
 	LeaseRepair *LeaseRepairRequest `protobuf:"bytes,38,opt,name=lease_repair,json=leaseRepair,proto3,oneof"`
 }
 
+type Request_AwaitUnseal struct {
+	AwaitUnseal *AwaitUnsealRequest `protobuf:"bytes,39,opt,name=await_unseal,json=awaitUnseal,proto3,oneof"`
+}
+
 func (*Request_Send) isRequest_Body() {}
 
 func (*Request_Commit) isRequest_Body() {}
@@ -1056,6 +1070,8 @@ func (*Request_CancelRejoin) isRequest_Body() {}
 
 func (*Request_LeaseRepair) isRequest_Body() {}
 
+func (*Request_AwaitUnseal) isRequest_Body() {}
+
 // Response answers the request with the same id. A success with nothing to return has no body.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1081,6 +1097,7 @@ type Response struct {
 	//	*Response_Tree
 	//	*Response_GroupInfo
 	//	*Response_RepairLease
+	//	*Response_Unseal
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1281,6 +1298,15 @@ func (x *Response) GetRepairLease() *LeaseRepairResponse {
 	return nil
 }
 
+func (x *Response) GetUnseal() *AwaitUnsealResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Unseal); ok {
+			return x.Unseal
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -1349,6 +1375,10 @@ type Response_RepairLease struct {
 	RepairLease *LeaseRepairResponse `protobuf:"bytes,18,opt,name=repair_lease,json=repairLease,proto3,oneof"`
 }
 
+type Response_Unseal struct {
+	Unseal *AwaitUnsealResponse `protobuf:"bytes,19,opt,name=unseal,proto3,oneof"`
+}
+
 func (*Response_Error) isResponse_Body() {}
 
 func (*Response_Send) isResponse_Body() {}
@@ -1380,6 +1410,8 @@ func (*Response_Tree) isResponse_Body() {}
 func (*Response_GroupInfo) isResponse_Body() {}
 
 func (*Response_RepairLease) isResponse_Body() {}
+
+func (*Response_Unseal) isResponse_Body() {}
 
 var File_proto_korvel_v1_delivery_proto protoreflect.FileDescriptor
 
@@ -1418,7 +1450,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\"\x15\n" +
 	"\x13CloseSessionRequest\"\r\n" +
-	"\vPingRequest\"\xc6\x0f\n" +
+	"\vPingRequest\"\x8a\x10\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1453,8 +1485,9 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x0eget_group_info\x18# \x01(\v2\x1e.korvel.v1.GetGroupInfoRequestH\x00R\fgetGroupInfo\x12/\n" +
 	"\x05leave\x18$ \x01(\v2\x17.korvel.v1.LeaveRequestH\x00R\x05leave\x12E\n" +
 	"\rcancel_rejoin\x18% \x01(\v2\x1e.korvel.v1.CancelRejoinRequestH\x00R\fcancelRejoin\x12B\n" +
-	"\flease_repair\x18& \x01(\v2\x1d.korvel.v1.LeaseRepairRequestH\x00R\vleaseRepairB\x06\n" +
-	"\x04body\"\x98\b\n" +
+	"\flease_repair\x18& \x01(\v2\x1d.korvel.v1.LeaseRepairRequestH\x00R\vleaseRepair\x12B\n" +
+	"\fawait_unseal\x18' \x01(\v2\x1d.korvel.v1.AwaitUnsealRequestH\x00R\vawaitUnsealB\x06\n" +
+	"\x04body\"\xd2\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x1a.korvel.v1.GenerationRangeR\vgenerations\x12(\n" +
@@ -1478,7 +1511,8 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x04tree\x18\x10 \x01(\v2\x1a.korvel.v1.GetTreeResponseH\x00R\x04tree\x12@\n" +
 	"\n" +
 	"group_info\x18\x11 \x01(\v2\x1f.korvel.v1.GetGroupInfoResponseH\x00R\tgroupInfo\x12C\n" +
-	"\frepair_lease\x18\x12 \x01(\v2\x1e.korvel.v1.LeaseRepairResponseH\x00R\vrepairLeaseB\x06\n" +
+	"\frepair_lease\x18\x12 \x01(\v2\x1e.korvel.v1.LeaseRepairResponseH\x00R\vrepairLease\x128\n" +
+	"\x06unseal\x18\x13 \x01(\v2\x1e.korvel.v1.AwaitUnsealResponseH\x00R\x06unsealB\x06\n" +
 	"\x04body2J\n" +
 	"\bDelivery\x12>\n" +
 	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x01B0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
@@ -1538,19 +1572,21 @@ var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*LeaveRequest)(nil),              // 38: korvel.v1.LeaveRequest
 	(*CancelRejoinRequest)(nil),       // 39: korvel.v1.CancelRejoinRequest
 	(*LeaseRepairRequest)(nil),        // 40: korvel.v1.LeaseRepairRequest
-	(*GenerationRange)(nil),           // 41: korvel.v1.GenerationRange
-	(*SendResponse)(nil),              // 42: korvel.v1.SendResponse
-	(*CommitResponse)(nil),            // 43: korvel.v1.CommitResponse
-	(*GetLinkResponse)(nil),           // 44: korvel.v1.GetLinkResponse
-	(*RevocationStatus)(nil),          // 45: korvel.v1.RevocationStatus
-	(*ListDevicesResponse)(nil),       // 46: korvel.v1.ListDevicesResponse
-	(*ClaimKeyPackageResponse)(nil),   // 47: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesResponse)(nil),  // 48: korvel.v1.CountKeyPackagesResponse
-	(*FetchResponse)(nil),             // 49: korvel.v1.FetchResponse
-	(*GetJoinResponse)(nil),           // 50: korvel.v1.GetJoinResponse
-	(*GetTreeResponse)(nil),           // 51: korvel.v1.GetTreeResponse
-	(*GetGroupInfoResponse)(nil),      // 52: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairResponse)(nil),       // 53: korvel.v1.LeaseRepairResponse
+	(*AwaitUnsealRequest)(nil),        // 41: korvel.v1.AwaitUnsealRequest
+	(*GenerationRange)(nil),           // 42: korvel.v1.GenerationRange
+	(*SendResponse)(nil),              // 43: korvel.v1.SendResponse
+	(*CommitResponse)(nil),            // 44: korvel.v1.CommitResponse
+	(*GetLinkResponse)(nil),           // 45: korvel.v1.GetLinkResponse
+	(*RevocationStatus)(nil),          // 46: korvel.v1.RevocationStatus
+	(*ListDevicesResponse)(nil),       // 47: korvel.v1.ListDevicesResponse
+	(*ClaimKeyPackageResponse)(nil),   // 48: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesResponse)(nil),  // 49: korvel.v1.CountKeyPackagesResponse
+	(*FetchResponse)(nil),             // 50: korvel.v1.FetchResponse
+	(*GetJoinResponse)(nil),           // 51: korvel.v1.GetJoinResponse
+	(*GetTreeResponse)(nil),           // 52: korvel.v1.GetTreeResponse
+	(*GetGroupInfoResponse)(nil),      // 53: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairResponse)(nil),       // 54: korvel.v1.LeaseRepairResponse
+	(*AwaitUnsealResponse)(nil),       // 55: korvel.v1.AwaitUnsealResponse
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	9,  // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
@@ -1591,30 +1627,32 @@ var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	38, // 35: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
 	39, // 36: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
 	40, // 37: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
-	41, // 38: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	13, // 39: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	42, // 40: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	43, // 41: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	6,  // 42: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	12, // 43: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	44, // 44: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	45, // 45: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	46, // 46: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	41, // 47: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	47, // 48: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	48, // 49: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	49, // 50: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	50, // 51: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	51, // 52: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	52, // 53: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	53, // 54: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
-	0,  // 55: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
-	1,  // 56: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
-	56, // [56:57] is the sub-list for method output_type
-	55, // [55:56] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	41, // 38: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
+	42, // 39: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	13, // 40: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	43, // 41: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	44, // 42: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	6,  // 43: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	12, // 44: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	45, // 45: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	46, // 46: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	47, // 47: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	42, // 48: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	48, // 49: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	49, // 50: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	50, // 51: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	51, // 52: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	52, // 53: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	53, // 54: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	54, // 55: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
+	55, // 56: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
+	0,  // 57: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
+	1,  // 58: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
+	58, // [58:59] is the sub-list for method output_type
+	57, // [57:58] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -1655,6 +1693,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_Leave)(nil),
 		(*Request_CancelRejoin)(nil),
 		(*Request_LeaseRepair)(nil),
+		(*Request_AwaitUnseal)(nil),
 	}
 	file_proto_korvel_v1_delivery_proto_msgTypes[10].OneofWrappers = []any{
 		(*Response_Error)(nil),
@@ -1673,6 +1712,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Response_Tree)(nil),
 		(*Response_GroupInfo)(nil),
 		(*Response_RepairLease)(nil),
+		(*Response_Unseal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

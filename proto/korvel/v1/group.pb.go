@@ -125,7 +125,7 @@ func (x GetJoinResponse_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetJoinResponse_Kind.Descriptor instead.
 func (GetJoinResponse_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{14, 0}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Record is one entry of a group's log. Sequences start at 1, the creation, and have no holes.
@@ -860,6 +860,115 @@ func (x *SendResponse) GetSequence() uint64 {
 	return 0
 }
 
+// AwaitUnsealRequest follows GROUP_SEALED. It asks the stale leaves' users to refresh this group first,
+// and waits up to two seconds for the group to accept messages.
+type AwaitUnsealRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterSequence uint64                 `protobuf:"varint,1,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitUnsealRequest) Reset() {
+	*x = AwaitUnsealRequest{}
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitUnsealRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitUnsealRequest) ProtoMessage() {}
+
+func (x *AwaitUnsealRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitUnsealRequest.ProtoReflect.Descriptor instead.
+func (*AwaitUnsealRequest) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AwaitUnsealRequest) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+type AwaitUnsealResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Error.
+	Missed *FetchResponse `protobuf:"bytes,1,opt,name=missed,proto3" json:"missed,omitempty"`
+	// The group still refuses messages. Unless commit_required is set, repeat the request.
+	Sealed bool `protobuf:"varint,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// No refresh is expected. A commit in missed.epoch that covers the service's proposals ends the seal.
+	CommitRequired bool `protobuf:"varint,3,opt,name=commit_required,json=commitRequired,proto3" json:"commit_required,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AwaitUnsealResponse) Reset() {
+	*x = AwaitUnsealResponse{}
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitUnsealResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitUnsealResponse) ProtoMessage() {}
+
+func (x *AwaitUnsealResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitUnsealResponse.ProtoReflect.Descriptor instead.
+func (*AwaitUnsealResponse) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AwaitUnsealResponse) GetMissed() *FetchResponse {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
+func (x *AwaitUnsealResponse) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
+func (x *AwaitUnsealResponse) GetCommitRequired() bool {
+	if x != nil {
+		return x.CommitRequired
+	}
+	return false
+}
+
 // FetchRequest reads a group's log. A removed member may read up to its removal.
 type FetchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -876,7 +985,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +997,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1010,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{11}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FetchRequest) GetAfterSequence() uint64 {
@@ -946,7 +1055,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1067,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1080,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{12}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FetchResponse) GetRecords() []*Record {
@@ -1015,7 +1124,7 @@ type GetJoinRequest struct {
 
 func (x *GetJoinRequest) Reset() {
 	*x = GetJoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1136,7 @@ func (x *GetJoinRequest) String() string {
 func (*GetJoinRequest) ProtoMessage() {}
 
 func (x *GetJoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1149,7 @@ func (x *GetJoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJoinRequest.ProtoReflect.Descriptor instead.
 func (*GetJoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{13}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetJoinRequest) GetOmitTree() bool {
@@ -1082,7 +1191,7 @@ type GetJoinResponse struct {
 
 func (x *GetJoinResponse) Reset() {
 	*x = GetJoinResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1203,7 @@ func (x *GetJoinResponse) String() string {
 func (*GetJoinResponse) ProtoMessage() {}
 
 func (x *GetJoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1216,7 @@ func (x *GetJoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJoinResponse.ProtoReflect.Descriptor instead.
 func (*GetJoinResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{14}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetJoinResponse) GetKind() GetJoinResponse_Kind {
@@ -1189,7 +1298,7 @@ type GetTreeRequest struct {
 
 func (x *GetTreeRequest) Reset() {
 	*x = GetTreeRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1310,7 @@ func (x *GetTreeRequest) String() string {
 func (*GetTreeRequest) ProtoMessage() {}
 
 func (x *GetTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1323,7 @@ func (x *GetTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTreeRequest.ProtoReflect.Descriptor instead.
 func (*GetTreeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{15}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetTreeRequest) GetEpoch() uint64 {
@@ -1234,7 +1343,7 @@ type GetTreeResponse struct {
 
 func (x *GetTreeResponse) Reset() {
 	*x = GetTreeResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1355,7 @@ func (x *GetTreeResponse) String() string {
 func (*GetTreeResponse) ProtoMessage() {}
 
 func (x *GetTreeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1368,7 @@ func (x *GetTreeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTreeResponse.ProtoReflect.Descriptor instead.
 func (*GetTreeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{16}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetTreeResponse) GetTree() []byte {
@@ -1291,7 +1400,7 @@ type GetGroupInfoRequest struct {
 
 func (x *GetGroupInfoRequest) Reset() {
 	*x = GetGroupInfoRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1412,7 @@ func (x *GetGroupInfoRequest) String() string {
 func (*GetGroupInfoRequest) ProtoMessage() {}
 
 func (x *GetGroupInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1425,7 @@ func (x *GetGroupInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupInfoRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{17}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetGroupInfoRequest) GetPruned() bool {
@@ -1353,7 +1462,7 @@ type GetGroupInfoResponse struct {
 
 func (x *GetGroupInfoResponse) Reset() {
 	*x = GetGroupInfoResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1474,7 @@ func (x *GetGroupInfoResponse) String() string {
 func (*GetGroupInfoResponse) ProtoMessage() {}
 
 func (x *GetGroupInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1487,7 @@ func (x *GetGroupInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetGroupInfoResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{18}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetGroupInfoResponse) GetGroupInfo() []byte {
@@ -1430,7 +1539,7 @@ type LeaseRepairRequest struct {
 
 func (x *LeaseRepairRequest) Reset() {
 	*x = LeaseRepairRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1551,7 @@ func (x *LeaseRepairRequest) String() string {
 func (*LeaseRepairRequest) ProtoMessage() {}
 
 func (x *LeaseRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1564,7 @@ func (x *LeaseRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRepairRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRepairRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeaseRepairRequest) GetAfterSequence() uint64 {
@@ -1482,7 +1591,7 @@ type LeaseRepairResponse struct {
 
 func (x *LeaseRepairResponse) Reset() {
 	*x = LeaseRepairResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1603,7 @@ func (x *LeaseRepairResponse) String() string {
 func (*LeaseRepairResponse) ProtoMessage() {}
 
 func (x *LeaseRepairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1616,7 @@ func (x *LeaseRepairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRepairResponse.ProtoReflect.Descriptor instead.
 func (*LeaseRepairResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LeaseRepairResponse) GetGranted() bool {
@@ -1533,7 +1642,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1654,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1667,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{23}
 }
 
 // CancelRejoinRequest removes an evicted user, who has no leaf for a commit to remove.
@@ -1571,7 +1680,7 @@ type CancelRejoinRequest struct {
 
 func (x *CancelRejoinRequest) Reset() {
 	*x = CancelRejoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1692,7 @@ func (x *CancelRejoinRequest) String() string {
 func (*CancelRejoinRequest) ProtoMessage() {}
 
 func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1705,7 @@ func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRejoinRequest.ProtoReflect.Descriptor instead.
 func (*CancelRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CancelRejoinRequest) GetUser() string {
@@ -1671,7 +1780,13 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\rgeneration_id\x18\x02 \x01(\fR\fgenerationId\x12%\n" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequenceJ\x04\b\x03\x10\x04\"*\n" +
 	"\fSendResponse\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\xa6\x01\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\";\n" +
+	"\x12AwaitUnsealRequest\x12%\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\x88\x01\n" +
+	"\x13AwaitUnsealResponse\x120\n" +
+	"\x06missed\x18\x01 \x01(\v2\x18.korvel.v1.FetchResponseR\x06missed\x12\x16\n" +
+	"\x06sealed\x18\x02 \x01(\bR\x06sealed\x12'\n" +
+	"\x0fcommit_required\x18\x03 \x01(\bR\x0ecommitRequired\"\xa6\x01\n" +
 	"\fFetchRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12(\n" +
@@ -1745,7 +1860,7 @@ func file_proto_korvel_v1_group_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_group_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(Record_Kind)(0),             // 0: korvel.v1.Record.Kind
 	(GetJoinResponse_Kind)(0),    // 1: korvel.v1.GetJoinResponse.Kind
@@ -1760,18 +1875,20 @@ var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(*Conflict)(nil),             // 10: korvel.v1.Conflict
 	(*SendRequest)(nil),          // 11: korvel.v1.SendRequest
 	(*SendResponse)(nil),         // 12: korvel.v1.SendResponse
-	(*FetchRequest)(nil),         // 13: korvel.v1.FetchRequest
-	(*FetchResponse)(nil),        // 14: korvel.v1.FetchResponse
-	(*GetJoinRequest)(nil),       // 15: korvel.v1.GetJoinRequest
-	(*GetJoinResponse)(nil),      // 16: korvel.v1.GetJoinResponse
-	(*GetTreeRequest)(nil),       // 17: korvel.v1.GetTreeRequest
-	(*GetTreeResponse)(nil),      // 18: korvel.v1.GetTreeResponse
-	(*GetGroupInfoRequest)(nil),  // 19: korvel.v1.GetGroupInfoRequest
-	(*GetGroupInfoResponse)(nil), // 20: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairRequest)(nil),   // 21: korvel.v1.LeaseRepairRequest
-	(*LeaseRepairResponse)(nil),  // 22: korvel.v1.LeaseRepairResponse
-	(*LeaveRequest)(nil),         // 23: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),  // 24: korvel.v1.CancelRejoinRequest
+	(*AwaitUnsealRequest)(nil),   // 13: korvel.v1.AwaitUnsealRequest
+	(*AwaitUnsealResponse)(nil),  // 14: korvel.v1.AwaitUnsealResponse
+	(*FetchRequest)(nil),         // 15: korvel.v1.FetchRequest
+	(*FetchResponse)(nil),        // 16: korvel.v1.FetchResponse
+	(*GetJoinRequest)(nil),       // 17: korvel.v1.GetJoinRequest
+	(*GetJoinResponse)(nil),      // 18: korvel.v1.GetJoinResponse
+	(*GetTreeRequest)(nil),       // 19: korvel.v1.GetTreeRequest
+	(*GetTreeResponse)(nil),      // 20: korvel.v1.GetTreeResponse
+	(*GetGroupInfoRequest)(nil),  // 21: korvel.v1.GetGroupInfoRequest
+	(*GetGroupInfoResponse)(nil), // 22: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairRequest)(nil),   // 23: korvel.v1.LeaseRepairRequest
+	(*LeaseRepairResponse)(nil),  // 24: korvel.v1.LeaseRepairResponse
+	(*LeaveRequest)(nil),         // 25: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),  // 26: korvel.v1.CancelRejoinRequest
 }
 var file_proto_korvel_v1_group_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Record.kind:type_name -> korvel.v1.Record.Kind
@@ -1780,13 +1897,14 @@ var file_proto_korvel_v1_group_proto_depIdxs = []int32{
 	10, // 3: korvel.v1.CommitResponse.conflict:type_name -> korvel.v1.Conflict
 	2,  // 4: korvel.v1.Conflict.records:type_name -> korvel.v1.Record
 	2,  // 5: korvel.v1.Conflict.proposals:type_name -> korvel.v1.Record
-	2,  // 6: korvel.v1.FetchResponse.records:type_name -> korvel.v1.Record
-	1,  // 7: korvel.v1.GetJoinResponse.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	16, // 6: korvel.v1.AwaitUnsealResponse.missed:type_name -> korvel.v1.FetchResponse
+	2,  // 7: korvel.v1.FetchResponse.records:type_name -> korvel.v1.Record
+	1,  // 8: korvel.v1.GetJoinResponse.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_group_proto_init() }
@@ -1800,7 +1918,7 @@ func file_proto_korvel_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_group_proto_rawDesc), len(file_proto_korvel_v1_group_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
