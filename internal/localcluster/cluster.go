@@ -30,12 +30,14 @@ type Options struct {
 	NodeCount int
 	// GatewayCount is the number of gateway-only nodes, which follow the data nodes.
 	GatewayCount int
+	// ZoneCount is the number of zones, to which nodes are assigned in turn. The default is none.
+	ZoneCount int
 	// Directory is kept by Close, and a later Start reuses its ports, keys and data. The default is
 	// a temporary directory.
 	Directory string
 	// Executable must call RunNodeIfRequested. The default is the current executable.
 	Executable string
-	// EnablePartitions passes the traffic between nodes through proxies in this process.
+	// EnablePartitions passes the traffic of nodes and clients through a network emulator.
 	EnablePartitions bool
 	// ClientPort is the first of the nodes' consecutive client ports. The default is free ports.
 	ClientPort int
@@ -51,7 +53,7 @@ type Cluster struct {
 	isTemporary bool
 	issuer      *signin.DevelopmentIssuer
 	tlsConfig   *tls.Config
-	network     network
+	emulator    *emulatorProcess // nil without Options.EnablePartitions
 	// failure is cancelled when a node exits by itself.
 	failure       context.Context
 	recordFailure context.CancelCauseFunc
@@ -68,8 +70,8 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	c := &Cluster{options: options}
 	c.failure, c.recordFailure = context.WithCancelCause(context.Background())
-	c.network.initialize()
-	for _, step := range []func() error{c.prepareDirectory, c.startIssuer, c.startNodes, func() error { return c.WaitHealthy(ctx) }} {
+	waitHealthy := func() error { return c.WaitHealthy(ctx) }
+	for _, step := range []func() error{c.prepareDirectory, c.startIssuer, c.startEmulator, c.startNodes, waitHealthy} {
 		if err := step(); err != nil {
 			return nil, cmp.Or(c.Close(), err)
 		}
@@ -142,7 +144,7 @@ func (c *Cluster) Close() error {
 	for _, n := range c.Nodes() {
 		problems = append(problems, n.close())
 	}
-	c.network.close()
+	problems = append(problems, c.emulator.close())
 	if c.issuer != nil {
 		problems = append(problems, c.issuer.Close())
 	}

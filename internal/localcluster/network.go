@@ -1,129 +1,143 @@
 package localcluster
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
-	"maps"
-	"net"
+	"net/rpc"
+	"os"
+	"os/exec"
 	"slices"
-	"sync"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/localcluster/network"
 )
 
-// link is one direction of the traffic between two nodes.
-type link struct{ from, to shard.NodeID }
+// emulatorVariable is set in the environment of the network emulator's process.
+const emulatorVariable = "KORVEL_LOCAL_NETWORK"
 
-// network holds the proxies between nodes. A blocked link delivers its bytes only after it is
-// unblocked, as TCP does when packets are dropped.
-type network struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-
-	mutex     sync.Mutex
-	unblocked sync.Cond
-	blocked   map[link]bool
+type pipePair struct {
+	io.Reader
+	io.WriteCloser
 }
 
-func (n *network) initialize() {
-	n.ctx, n.cancel = context.WithCancel(context.Background())
-	n.unblocked.L, n.blocked = &n.mutex, map[link]bool{}
+// emulatorProcess runs a network.Emulator apart from the calling process, whose load would otherwise
+// delay all traffic.
+type emulatorProcess struct {
+	command *exec.Cmd
+	client  *rpc.Client
 }
 
-func (n *network) close() {
-	n.cancel()
-	n.unblockLinks(func(link) bool { return true })
-}
-
-// startProxy returns the address that direction.from dials instead of target.
-func (n *network) startProxy(direction link, target string) (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
+// serveEmulator returns when the parent process exits.
+func serveEmulator() error {
+	server := rpc.NewServer()
+	err := server.Register(network.NewEmulator(context.Background()))
+	if err == nil {
+		server.ServeConn(pipePair{os.Stdin, os.Stdout})
 	}
-	context.AfterFunc(n.ctx, func() { _ = listener.Close() })
-	go func() {
-		for {
-			client, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go n.relayConnection(client, direction, target)
+	return err
+}
+
+func (c *Cluster) startEmulator() error {
+	if !c.options.EnablePartitions {
+		return nil
+	}
+	command := exec.Command(c.options.Executable, "network-emulator")
+	command.Env, command.Stderr = append(os.Environ(), emulatorVariable+"=1"), os.Stderr
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr); err != nil {
+		return err
+	}
+	if err := startChild(command); err != nil {
+		return err
+	}
+	c.emulator = &emulatorProcess{command, rpc.NewClient(pipePair{output, input})}
+	return nil
+}
+
+func (p *emulatorProcess) callMethod(method string, arguments, reply any) error {
+	if p == nil {
+		return errors.New("a network fault requires Options.EnablePartitions")
+	}
+	return p.client.Call("Emulator."+method, arguments, reply)
+}
+
+func (p *emulatorProcess) close() error {
+	if p == nil || p.client.Close() != nil {
+		return nil
+	}
+	return p.command.Wait()
+}
+
+// routeAddress returns the address that link.From dials to reach target.
+func (c *Cluster) routeAddress(link network.Link, target string) (address string, err error) {
+	if c.emulator == nil {
+		return target, nil
+	}
+	err = c.emulator.callMethod("StartProxy", network.Proxy{Link: link, Target: target}, &address)
+	return address, err
+}
+
+func (n *Node) getEndpoint() network.Endpoint { return network.Endpoint(n.ID) }
+
+// listLinks returns both directions between each of nodes and each of endpoints.
+func listLinks(nodes []*Node, endpoints ...network.Endpoint) (links []network.Link) {
+	for _, n := range nodes {
+		for _, endpoint := range endpoints {
+			link := network.Link{From: n.getEndpoint(), To: endpoint}
+			links = append(links, link, link.Reverse())
 		}
-	}()
-	return listener.Addr().String(), nil
-}
-
-func (n *network) relayConnection(client net.Conn, direction link, target string) {
-	server, err := net.Dial("tcp", target)
-	if err != nil {
-		_ = client.Close()
-		return
 	}
-	go n.copyBytes(server, client, direction)
-	n.copyBytes(client, server, link{direction.to, direction.from})
+	return links
 }
 
-func (n *network) copyBytes(destination, source net.Conn, direction link) {
-	defer destination.Close()
-	_, _ = io.Copy(destination, blockableReader{source, n, direction})
-}
-
-// blockableReader withholds bytes and errors while its link is blocked.
-type blockableReader struct {
-	source    io.Reader
-	network   *network
-	direction link
-}
-
-func (r blockableReader) Read(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer)
-	r.network.mutex.Lock()
-	defer r.network.mutex.Unlock()
-	for r.network.blocked[r.direction] {
-		r.network.unblocked.Wait()
+// listEndpoints returns the endpoints of all nodes except excluded.
+func (c *Cluster) listEndpoints(excluded []*Node) (endpoints []network.Endpoint) {
+	for _, n := range c.Nodes() {
+		if !slices.Contains(excluded, n) {
+			endpoints = append(endpoints, n.getEndpoint())
+		}
 	}
-	return count, err
+	return endpoints
 }
 
-func (n *network) unblockLinks(matches func(link) bool) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	maps.DeleteFunc(n.blocked, func(l link, _ bool) bool { return matches(l) })
-	n.unblocked.Broadcast()
+func (c *Cluster) setBlocking(isBlocked bool, links ...network.Link) error {
+	return c.emulator.callMethod("SetBlocking", network.Blocking{Links: links, IsBlocked: isBlocked}, nil)
 }
 
 // Block stops the bytes that the node from sends to the node to, on the connections of both.
 func (c *Cluster) Block(from, to *Node) error {
-	if !c.options.EnablePartitions {
-		return errors.New("a partition requires Options.EnablePartitions")
-	}
-	c.network.mutex.Lock()
-	defer c.network.mutex.Unlock()
-	c.network.blocked[link{from.ID, to.ID}] = true
-	return nil
+	return c.setBlocking(true, network.Link{From: from.getEndpoint(), To: to.getEndpoint()})
 }
 
 // Isolate blocks both directions between nodes and all other nodes. Clients still reach every node.
 func (c *Cluster) Isolate(nodes ...*Node) error {
-	for _, outside := range slices.DeleteFunc(c.Nodes(), func(n *Node) bool { return slices.Contains(nodes, n) }) {
-		for _, inside := range nodes {
-			if err := cmp.Or(c.Block(inside, outside), c.Block(outside, inside)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return c.setBlocking(true, listLinks(nodes, c.listEndpoints(nodes)...)...)
+}
+
+// BlockClients blocks both directions between nodes and clients.
+func (c *Cluster) BlockClients(nodes ...*Node) error {
+	return c.setBlocking(true, listLinks(nodes, network.Clients)...)
 }
 
 // Reconnect unblocks every link from or to nodes.
-func (c *Cluster) Reconnect(nodes ...*Node) {
-	c.network.unblockLinks(func(l link) bool {
-		return slices.ContainsFunc(nodes, func(n *Node) bool { return n.ID == l.from || n.ID == l.to })
-	})
+func (c *Cluster) Reconnect(nodes ...*Node) error {
+	return c.setBlocking(false, listLinks(nodes, append(c.listEndpoints(nil), network.Clients)...)...)
 }
 
 // Heal unblocks every link.
-func (c *Cluster) Heal() { c.Reconnect(c.Nodes()...) }
+func (c *Cluster) Heal() {
+	_ = c.Reconnect(c.Nodes()...) // Without an emulator no link is blocked, and Close reports its exit.
+}
+
+// LimitBandwidth caps each direction of the node's traffic with nodes and clients. Zero removes the cap.
+func (n *Node) LimitBandwidth(bytesPerSecond float64) error {
+	bandwidth := network.Bandwidth{Endpoint: n.getEndpoint(), BytesPerSecond: bytesPerSecond}
+	return n.cluster.emulator.callMethod("SetBandwidth", bandwidth, nil)
+}
+
+// CountSentBytes returns the bytes that the node has sent through the network emulator.
+func (n *Node) CountSentBytes() (byteCount int64, err error) {
+	err = n.cluster.emulator.callMethod("CountSentBytes", n.getEndpoint(), &byteCount)
+	return byteCount, err
+}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"korvel.example/korvel/internal/deployment"
+	"korvel.example/korvel/internal/localcluster/network"
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/signin"
@@ -17,12 +18,16 @@ import (
 type Node struct {
 	ID                                                        shard.NodeID
 	ClientAddress, PeerAddress, OperationsAddress, WebAddress string
+	// Zone is empty without Options.ZoneCount.
+	Zone string
 	// Directory holds the node's secrets and the three paths that follow.
 	Directory                          string
 	ConfigPath, LogPath, DataDirectory string
 
 	cluster     *Cluster
 	gatewayOnly bool
+	// listen differs from the exported addresses where clients dial the network emulator.
+	listen node.ListenConfig
 
 	mutex    sync.Mutex
 	process  *childProcess // nil while stopped
@@ -57,9 +62,14 @@ func (c *Cluster) appendNode(gatewayOnly bool) (*Node, error) {
 	if c.options.ClientPort != 0 {
 		listen.Client = fmt.Sprintf("127.0.0.1:%d", c.options.ClientPort+id-1)
 	}
-	n.ClientAddress, n.PeerAddress, n.OperationsAddress, n.WebAddress = listen.Client, listen.Peer, listen.Operations, listen.Web
+	if c.options.ZoneCount > 0 {
+		n.Zone = fmt.Sprint("zone-", (id-1)%c.options.ZoneCount+1)
+	}
+	n.listen, n.PeerAddress, n.OperationsAddress, n.WebAddress = listen, listen.Peer, listen.Operations, listen.Web
 	c.nodes = append(c.nodes, n)
-	return n, nil
+	var err error
+	n.ClientAddress, err = c.routeAddress(network.Link{From: network.Clients, To: n.getEndpoint()}, listen.Client)
+	return n, err
 }
 
 func (n *Node) configureAndStart() error {
@@ -81,7 +91,7 @@ func (n *Node) buildConfig() (*node.Config, error) {
 	c := n.cluster
 	config := &node.Config{
 		NodeID: n.ID, GatewayOnly: n.gatewayOnly, DataDirectory: n.DataDirectory, RuntimeDirectory: "run",
-		Listen: node.ListenConfig{Client: n.ClientAddress, Peer: n.PeerAddress, Operations: n.OperationsAddress, Web: n.WebAddress},
+		Zone: n.Zone, Listen: n.listen,
 		SignIn: node.SignInConfig{
 			IssuerURL: c.IssuerURL(), ClientID: signin.DevelopmentClientID,
 			AdministratorValue: signin.DevelopmentAdministratorGroup, AllowDevelopmentIssuer: true,
@@ -89,10 +99,11 @@ func (n *Node) buildConfig() (*node.Config, error) {
 	}
 	for index, other := range c.Nodes() {
 		if index < c.options.NodeCount {
-			config.Cluster.InitialMembers = append(config.Cluster.InitialMembers, node.Member{ID: other.ID, Address: other.PeerAddress})
+			member := node.Member{ID: other.ID, Address: other.PeerAddress, Zone: other.Zone}
+			config.Cluster.InitialMembers = append(config.Cluster.InitialMembers, member)
 		}
 		if c.options.EnablePartitions && other != n {
-			address, err := c.network.startProxy(link{n.ID, other.ID}, other.PeerAddress)
+			address, err := c.routeAddress(network.Link{From: n.getEndpoint(), To: other.getEndpoint()}, other.PeerAddress)
 			if err != nil {
 				return nil, err
 			}

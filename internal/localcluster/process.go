@@ -25,28 +25,47 @@ const (
 	logTailBytes   = 8 << 10
 )
 
-// RunNodeIfRequested runs a node and exits if a Cluster started this process. Call it first in main
-// or TestMain.
+// RunNodeIfRequested runs a node or the network emulator and exits if a Cluster started this process.
+// Call it first in main or TestMain.
 func RunNodeIfRequested() {
-	configPath := os.Getenv(configVariable)
-	if configPath == "" {
+	if !isChildProcess() {
 		return
 	}
+	serve := serveNode
+	if os.Getenv(emulatorVariable) != "" {
+		serve = serveEmulator
+	}
+	if err := serve(); err != nil {
+		fmt.Fprintln(os.Stderr, "korvel:", err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+func isChildProcess() bool { return os.Getenv(configVariable)+os.Getenv(emulatorVariable) != "" }
+
+func serveNode() error {
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin) // ends when the parent exits
 		os.Exit(1)
 	}()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	config, err := node.LoadConfig(configPath)
-	if err == nil {
-		err = node.Run(ctx, config)
-	}
-	stop()
+	defer stop()
+	config, err := node.LoadConfig(os.Getenv(configVariable))
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "korvel:", err)
-		os.Exit(1)
+		return err
 	}
-	os.Exit(0)
+	return node.Run(ctx, config)
+}
+
+func startChild(command *exec.Cmd) error {
+	if isChildProcess() {
+		return errors.New("a node process started a cluster: call localcluster.RunNodeIfRequested first")
+	}
+	command.SysProcAttr = buildProcessAttributes()
+	portMutex.Lock()
+	defer portMutex.Unlock()
+	return priority.StartCommand(command)
 }
 
 // childProcess is one run of a node.
@@ -71,9 +90,6 @@ func (p *childProcess) getHandle() *process.Process {
 }
 
 func (n *Node) startProcess() error {
-	if os.Getenv(configVariable) != "" {
-		return errors.New("a node process started a cluster: call localcluster.RunNodeIfRequested first")
-	}
 	log, err := os.OpenFile(n.LogPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
 		return err
@@ -82,7 +98,7 @@ func (n *Node) startProcess() error {
 	options := n.cluster.options
 	command := exec.Command(options.Executable, "node", "--config", n.ConfigPath)
 	command.Env = append(append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0", configVariable+"="+n.ConfigPath), options.Environment...)
-	command.Stdout, command.Stderr, command.SysProcAttr = log, log, buildProcessAttributes()
+	command.Stdout, command.Stderr = log, log
 	if _, err := command.StdinPipe(); err != nil {
 		return err
 	}
@@ -97,10 +113,9 @@ func (n *Node) startProcess() error {
 }
 
 func (n *Node) superviseProcess(p *childProcess, started chan<- error) {
-	portMutex.Lock()
-	err := priority.StartCommand(p.command)
-	portMutex.Unlock()
-	if started <- err; err != nil {
+	err := startChild(p.command)
+	started <- err
+	if err != nil {
 		return
 	}
 	defer close(p.exited)

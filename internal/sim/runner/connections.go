@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	devicesPerConnection  = 64
-	minConnectionsPerNode = 2
+	defaultDevicesPerConnection = 64
+	minConnectionsPerNode       = 2
 	// A node pushes each commit once to every connection that has a member, and the commits of set-up
 	// are large. Set-up therefore uses only as many connections as a node's limit on sessions requires.
 	devicesPerSetupConnection = 14_000
@@ -81,13 +81,25 @@ func (w *worker) dialSetupClients() {
 	}
 }
 
+// countConnections returns the number of connections that deviceCount online devices share.
+func (w *worker) countConnections(deviceCount int) int {
+	if size := w.Workload.Population.DevicesPerConnection; size > 0 {
+		return (deviceCount + size - 1) / size
+	}
+	return max(deviceCount/defaultDevicesPerConnection, minConnectionsPerNode*len(w.profile.Addresses)/w.Workers.Count, 1)
+}
+
 // spreadDevices moves the online devices to the connections of the measured phase, and syncs them.
 func (w *worker) spreadDevices(ctx context.Context) error {
 	devices, round := w.listOnlineDevices(), &syncRound{}
-	clients := w.dialClients(max(len(devices)/devicesPerConnection, minConnectionsPerNode*len(w.profile.Addresses)/w.Workers.Count, 1), false)
+	clients := w.dialClients(w.countConnections(len(devices)), false)
+	clientsByDevice := map[*simulatedDevice]*transport.Client{}
+	for index, d := range devices {
+		clientsByDevice[d] = clients[index%len(clients)]
+	}
 	return runStep(ctx, w, "reconnect and sync devices", syncTasksPerCore, devices, func(ctx context.Context, d *simulatedDevice) error {
 		d.Disconnect()
-		if err := d.SetClient(clients[d.index%len(clients)]); err != nil {
+		if err := d.SetClient(clientsByDevice[d]); err != nil {
 			return err
 		}
 		d.Connect()

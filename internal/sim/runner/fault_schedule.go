@@ -55,8 +55,13 @@ func (w *worker) getTargetKey(target string) (shard.Kind, []byte) {
 }
 
 func (w *worker) describeTarget(ctx context.Context, target string) (string, error) {
-	if target == workload.TargetAny {
+	switch target {
+	case workload.TargetAny:
 		return "any node", nil
+	case workload.TargetZone:
+		return "every node of one zone", nil
+	case workload.TargetAll:
+		return "every node", nil
 	}
 	a := &administrator{worker: w}
 	defer a.close()

@@ -15,16 +15,20 @@ import (
 
 const targetRetryInterval = 100 * time.Millisecond
 
-// injector applies faults to the local cluster. A node has one fault at a time.
+// injector applies faults to the local cluster.
 type injector struct {
 	*worker
-	start    time.Time
-	mutex    sync.Mutex
-	isFaulty map[*localcluster.Node]bool
+	start time.Time
+	// initialSentBytes is the result of countSentBytes at start.
+	initialSentBytes int64
+
+	mutex      sync.Mutex
+	isOccupied map[faultSlot]bool
 }
 
-func (w *worker) hasFault(kind string) bool {
-	return w.External == nil && slices.ContainsFunc(w.plan.ListFaults(), func(fault workload.Fault) bool { return fault.Kind == kind })
+func (w *worker) hasFault(kinds ...string) bool {
+	hasKind := func(fault workload.Fault) bool { return slices.Contains(kinds, fault.Kind) }
+	return w.External == nil && slices.ContainsFunc(w.plan.ListFaults(), hasKind)
 }
 
 func (w *worker) saveDisks() (err error) {
@@ -44,13 +48,24 @@ func (w *worker) runFaults(ctx context.Context, start time.Time) {
 		}
 		return
 	}
-	i, faults := &injector{worker: w, start: start, isFaulty: map[*localcluster.Node]bool{}}, w.plan.ListFaults()
+	i, faults := &injector{worker: w, start: start, isOccupied: map[faultSlot]bool{}}, w.plan.ListFaults()
+	if w.hasFault(workload.FaultLimitBandwidth) && sleepUntil(ctx, start) {
+		i.initialSentBytes = i.countSentBytes()
+	}
 	var tasks sync.WaitGroup
-	for index := range w.Workload.Faults {
-		tasks.Go(func() { i.runFault(ctx, index, faults[index]) })
+	var drawnIndexes []int
+	for index, fault := range faults {
+		if index < len(w.Workload.Faults) || fault.Kind == workload.FaultLimitBandwidth {
+			tasks.Go(func() { i.runFault(ctx, index, fault) })
+		} else {
+			drawnIndexes = append(drawnIndexes, index)
+		}
 	}
 	// A drawn fault waits for recovery from the last one, or two lost disks could exceed a minority.
-	for index := len(w.Workload.Faults); index < len(faults) && w.cluster.WaitHealthy(ctx) == nil; index++ {
+	for _, index := range drawnIndexes {
+		if w.cluster.WaitHealthy(ctx) != nil {
+			break
+		}
 		i.runFault(ctx, index, faults[index])
 	}
 	tasks.Wait()
@@ -68,7 +83,7 @@ func (i *injector) waitForTrigger(ctx context.Context, fault workload.Fault) boo
 func (i *injector) runFault(ctx context.Context, index int, fault workload.Fault) {
 	var nodes []*localcluster.Node
 	for isDue := i.waitForTrigger(ctx, fault); isDue; isDue = nodes == nil && sleepFor(ctx, targetRetryInterval) {
-		nodes = i.acquireTargets(ctx, index, fault.Target)
+		nodes = i.acquireTargets(ctx, index, fault)
 	}
 	name := fmt.Sprintf("fault %d (%s of %s)", index, fault.Kind, fault.Target)
 	if nodes == nil {
@@ -79,93 +94,74 @@ func (i *injector) runFault(ctx context.Context, index int, fault workload.Fault
 	if fault.Target == workload.TargetHotGroupQuorum {
 		record.GroupsWithoutQuorum = []uint64{0}
 	}
+	i.reportError(name, i.injectFault(nodes, fault))
 	for _, node := range nodes {
-		i.reportError(name, i.injectFault(node, fault.Kind))
 		record.Nodes = append(record.Nodes, uint32(node.ID))
 	}
 	record.Interval = &history.Interval{Start: history.GetTime()}
 	i.printProgress("%s: nodes %v for %v", name, record.Nodes, fault.Duration.Round(time.Millisecond))
 	sleepFor(ctx, fault.Duration.Duration)
 	record.Interval.End = history.GetTime()
-	for _, node := range nodes {
-		i.reportError("heal "+name, i.healFault(node, fault.Kind))
-		i.mutex.Lock()
-		i.isFaulty[node] = false
-		i.mutex.Unlock()
-	}
+	i.reportError("heal "+name, i.healFault(nodes, fault.Kind))
+	i.releaseTargets(nodes, fault)
 	i.recorder.Record(&history.History{Faults: []*history.Fault{record}})
 }
 
-// listCandidates returns the nodes that target may name, in order of preference, and how many it needs.
-func (i *injector) listCandidates(ctx context.Context, faultIndex int, target string) (nodes []*localcluster.Node, count int) {
-	shuffleNodes := func(nodes []*localcluster.Node) []*localcluster.Node {
-		i.plan.NewRandom("fault target", faultIndex).Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-		return nodes
+func applyToNodes(nodes []*localcluster.Node, actions ...func(*localcluster.Node) error) (err error) {
+	for _, action := range actions {
+		for _, node := range nodes {
+			err = errors.Join(err, action(node))
+		}
 	}
-	var placement localcluster.Placement
-	var err error
-	switch target {
-	case workload.TargetAny:
-		return shuffleNodes(slices.Clone(i.cluster.Nodes())), 1
-	case workload.TargetAccountLeader, workload.TargetAccountFollower:
-		placement, err = i.cluster.FindAccountShard(ctx, i.formatUserName(0))
-	default:
-		hotGroup := i.buildGroupID(0)
-		placement, err = i.cluster.FindGroupShard(ctx, hotGroup[:])
-	}
-	switch replicas := append([]*localcluster.Node{placement.Leader}, placement.Followers...); {
-	case err != nil:
-		return nil, 1
-	case target == workload.TargetAccountFollower:
-		return placement.Followers, 1
-	case target == workload.TargetHotGroupQuorum:
-		return shuffleNodes(replicas), len(replicas)/2 + 1
-	default:
-		return replicas[:1], 1
-	}
+	return err
 }
 
-// acquireTargets marks the nodes of target as faulty. It returns nil if too few are healthy.
-func (i *injector) acquireTargets(ctx context.Context, faultIndex int, target string) []*localcluster.Node {
-	nodes, count := i.listCandidates(ctx, faultIndex, target)
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if nodes = slices.DeleteFunc(nodes, func(node *localcluster.Node) bool { return i.isFaulty[node] }); len(nodes) < count {
-		return nil
-	}
-	for _, node := range nodes[:count] {
-		i.isFaulty[node] = true
-	}
-	return nodes[:count]
-}
-
-func (i *injector) injectFault(node *localcluster.Node, kind string) error {
-	switch kind {
+func (i *injector) injectFault(nodes []*localcluster.Node, fault workload.Fault) error {
+	switch fault.Kind {
 	case workload.FaultPause:
-		return node.Pause()
+		return applyToNodes(nodes, (*localcluster.Node).Pause)
 	case workload.FaultPartition:
-		return i.cluster.Isolate(node)
+		if fault.Target == workload.TargetZone {
+			return errors.Join(i.cluster.Isolate(nodes...), i.cluster.BlockClients(nodes...))
+		}
+		return i.cluster.Isolate(nodes...)
 	case workload.FaultPartialPartition:
-		nodes := i.cluster.Nodes()
-		peer := nodes[(slices.Index(nodes, node)+1)%len(nodes)]
-		return errors.Join(i.cluster.Block(node, peer), i.cluster.Block(peer, node))
+		all := i.cluster.Nodes()
+		peer := all[(slices.Index(all, nodes[0])+1)%len(all)]
+		return errors.Join(i.cluster.Block(nodes[0], peer), i.cluster.Block(peer, nodes[0]))
+	case workload.FaultLimitBandwidth:
+		meanRate := float64(i.countSentBytes()-i.initialSentBytes) / time.Since(i.start).Seconds()
+		limit := max(fault.Factor*meanRate/float64(len(i.cluster.Nodes())), 1)
+		i.printProgress("limiting bandwidth to %.1f Mbit/s", limit*8/1e6)
+		return applyToNodes(nodes, func(node *localcluster.Node) error { return node.LimitBandwidth(limit) })
 	case workload.FaultEmptyDisk:
-		return errors.Join(node.Kill(), node.EraseDisk())
+		return applyToNodes(nodes, (*localcluster.Node).Kill, (*localcluster.Node).EraseDisk)
 	case workload.FaultOldDisk:
-		return errors.Join(node.Kill(), node.RestoreDisk())
+		return applyToNodes(nodes, (*localcluster.Node).Kill, (*localcluster.Node).RestoreDisk)
 	default:
-		return node.Kill()
+		return applyToNodes(nodes, (*localcluster.Node).Kill)
 	}
 }
 
-func (i *injector) healFault(node *localcluster.Node, kind string) error {
+func (i *injector) healFault(nodes []*localcluster.Node, kind string) error {
 	switch kind {
 	case workload.FaultPause:
-		return node.Resume()
+		return applyToNodes(nodes, (*localcluster.Node).Resume)
 	case workload.FaultPartition, workload.FaultPartialPartition:
-		i.cluster.Reconnect(node)
-		return nil
+		return i.cluster.Reconnect(nodes...)
+	case workload.FaultLimitBandwidth:
+		return applyToNodes(nodes, func(node *localcluster.Node) error { return node.LimitBandwidth(0) })
 	default:
-		return node.Restart()
+		return applyToNodes(nodes, (*localcluster.Node).Restart)
 	}
+}
+
+// countSentBytes returns the sum over all nodes.
+func (i *injector) countSentBytes() (total int64) {
+	i.reportError("count sent bytes", applyToNodes(i.cluster.Nodes(), func(node *localcluster.Node) error {
+		byteCount, err := node.CountSentBytes()
+		total += byteCount
+		return err
+	}))
+	return total
 }

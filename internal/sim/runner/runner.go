@@ -150,8 +150,9 @@ func (w *worker) connectCluster(ctx context.Context) (err error) {
 		w.profile = *w.External
 	} else {
 		w.cluster, err = localcluster.Start(ctx, localcluster.Options{
-			NodeCount: w.Workload.Cluster.NodeCount, Directory: filepath.Join(cmp.Or(w.SavePopulation, w.Directory), clusterDirectoryName),
-			EnablePartitions: w.hasFault(workload.FaultPartition) || w.hasFault(workload.FaultPartialPartition),
+			NodeCount: w.Workload.Cluster.NodeCount, ZoneCount: w.Workload.Cluster.ZoneCount,
+			Directory:        filepath.Join(cmp.Or(w.SavePopulation, w.Directory), clusterDirectoryName),
+			EnablePartitions: w.hasFault(workload.FaultPartition, workload.FaultPartialPartition, workload.FaultLimitBandwidth),
 		})
 		if err != nil {
 			return fmt.Errorf("start cluster: %w", err)

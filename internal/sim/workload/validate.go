@@ -16,6 +16,9 @@ const (
 	maxNodes       = 1000
 )
 
+// MaxDevicesPerConnection is below a node's limit on the sessions of one connection.
+const MaxDevicesPerConnection = 14_000
+
 // requiredKeys lists, for each table name, the keys that have no default.
 var requiredKeys = map[string]string{
 	"":                 "name seed duration population",
@@ -76,6 +79,7 @@ func (v *validator) checkWorkload(w *Workload) {
 	v.require(w.Name != "", "name is empty")
 	v.require(w.Duration.Duration > 0, "duration is 0, expected a positive duration")
 	checkBounds(v, "cluster.nodes", w.Cluster.NodeCount, 1, maxNodes)
+	checkBounds(v, "cluster.zones", w.Cluster.ZoneCount, 0, w.Cluster.NodeCount)
 	v.checkPopulation(&w.Population)
 	if w.Traffic == (Traffic{}) {
 		w.Traffic.MessageBytes = Range{Min: 40, Max: 2000}
@@ -118,6 +122,7 @@ func (v *validator) checkPopulation(p *Population) {
 	checkBounds(v, "population.online_fraction", p.OnlineFraction, 0, 1)
 	checkBounds(v, "population.groups_per_user", p.GroupsPerUser, 0, maxMemberships/float64(max(p.UserCount, 1)))
 	checkBounds(v, "population.tree_fill", p.TreeFill, 0, 1)
+	checkBounds(v, "population.devices_per_connection", p.DevicesPerConnection, 0, MaxDevicesPerConnection)
 	var deviceWeights, sizeWeights []float64
 	for index, choice := range p.DevicesPerUser {
 		checkBounds(v, fmt.Sprintf("population.devices_per_user[%d].count", index), choice.Count, 1, korvelv1.MaxDevices)
@@ -205,7 +210,16 @@ func (v *validator) checkFault(path string, f Fault, w *Workload) {
 	if f.AtProgress != nil {
 		checkBounds(v, path+"at_progress", *f.AtProgress, 0, 1)
 	}
-	v.require(f.Kind != FaultPartialPartition || f.Target != TargetHotGroupQuorum, "%skind %q needs a target of one node", path, f.Kind)
+	if f.Kind == FaultLimitBandwidth {
+		checkBounds(v, path+"factor", f.Factor, 0.001, 1000)
+		v.require(f.At == nil || f.At.Duration > 0, "%sat is 0, before any traffic from which to compute the limit", path)
+	} else {
+		v.require(f.Factor == 0, "%sfactor needs kind %q", path, FaultLimitBandwidth)
+		v.require(f.Target != TargetAll, "%starget %q needs kind %q", path, f.Target, FaultLimitBandwidth)
+	}
+	v.require(f.Target != TargetZone || w.Cluster.ZoneCount >= 3, "%starget %q needs cluster.zones of at least 3", path, f.Target)
+	hasOneTarget := f.Target != TargetHotGroupQuorum && f.Target != TargetZone
+	v.require(f.Kind != FaultPartialPartition || hasOneTarget, "%skind %q needs a target of one node", path, f.Kind)
 	losesDisk := f.Kind == FaultEmptyDisk || f.Kind == FaultOldDisk
 	v.require(!losesDisk || f.Target != TargetHotGroupQuorum, "%skind %q on a quorum stops the shard until an operator recovers it (I8)", path, f.Kind)
 	needsReplicas := losesDisk || f.Kind == FaultPartialPartition || f.Target == TargetAccountFollower

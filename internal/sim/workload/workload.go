@@ -43,6 +43,8 @@ const (
 	FaultOldDisk   = "old_disk"
 	// FaultPartialPartition separates a node from one other node only.
 	FaultPartialPartition = "partial_partition"
+	// FaultLimitBandwidth caps all traffic of a node. It may overlap the other kinds.
+	FaultLimitBandwidth = "limit_bandwidth"
 )
 
 // Values of Fault.Target.
@@ -52,12 +54,19 @@ const (
 	TargetAccountFollower = "account_follower"
 	TargetHotGroupLeader  = "hot_group_leader"
 	TargetHotGroupQuorum  = "hot_group_quorum"
+	TargetZone            = "zone"
+	TargetAll             = "all"
 )
 
 var (
 	siblingStates = []string{SiblingOnline, SiblingCold, SiblingStale, SiblingRestored, SiblingOffline}
-	faultTargets  = []string{TargetAny, TargetAccountLeader, TargetAccountFollower, TargetHotGroupLeader, TargetHotGroupQuorum}
-	faultKinds    = []string{FaultKill, FaultPause, FaultPartition, FaultPartialPartition, FaultEmptyDisk, FaultOldDisk}
+	faultTargets  = []string{
+		TargetAny, TargetAccountLeader, TargetAccountFollower, TargetHotGroupLeader, TargetHotGroupQuorum,
+		TargetZone, TargetAll,
+	}
+	faultKinds = []string{
+		FaultKill, FaultPause, FaultPartition, FaultPartialPartition, FaultEmptyDisk, FaultOldDisk, FaultLimitBandwidth,
+	}
 	stolenActions = []string{
 		"send", "commit", "hijack_leaf", "upload_key_packages", "create_groups",
 		"race_inner_commits", "rejoin", "malformed_commit", "revoke_owner",
@@ -95,6 +104,7 @@ type Workload struct {
 // Cluster is the [cluster] table.
 type Cluster struct {
 	NodeCount int `toml:"nodes"`
+	ZoneCount int `toml:"zones"`
 }
 
 // Population is the [population] table.
@@ -106,6 +116,8 @@ type Population struct {
 	GroupsPerUser    float64       `toml:"groups_per_user"`
 	GroupSizes       []SizeBand    `toml:"group_sizes"`
 	TreeFill         float64       `toml:"tree_fill"`
+	// DevicesPerConnection is zero if the key is absent.
+	DevicesPerConnection int `toml:"devices_per_connection"`
 }
 
 // DeviceCount is one weighted choice of devices_per_user.
@@ -180,6 +192,8 @@ type Fault struct {
 	Kind       string    `toml:"kind"`
 	Target     string    `toml:"target"`
 	Duration   Duration  `toml:"duration"`
+	// Factor times the mean rate at which the nodes have sent is the cap of FaultLimitBandwidth.
+	Factor float64 `toml:"factor"`
 }
 
 // RandomFaults is the [random_faults] table: further faults, drawn from the seed.
