@@ -1,0 +1,135 @@
+// Command generate wrote version1.zip. It builds at commit 169307f:
+//
+//	go run ./internal/compatibility/testdata/generate.go OUTPUT_FILE
+package main
+
+import (
+	"archive/zip"
+	"context"
+	"encoding/json"
+	"log"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+func checkError(err error) {
+	if err != nil {
+		log.Panic(err)
+	}
+}
+
+func requireValue[T any](value T, err error) T {
+	checkError(err)
+	return value
+}
+
+func main() {
+	localcluster.RunNodeIfRequested()
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	directory := requireValue(os.MkdirTemp("", "korvel-archive-"))
+	defer os.RemoveAll(directory)
+	f := requireValue(fixture.Start(ctx, localcluster.Options{NodeCount: 1, Configure: func(config *node.Config) {
+		config.Cluster.AccountShards, config.Cluster.GroupShards = 2, 2
+		config.Storage.LogRetentionBytes = 4096 // flushes Pebble and truncates the Raft log continually
+		config.Service.EvictionDelay.Duration = 200 * 365 * 24 * time.Hour
+	}}))
+	defer f.Close()
+	dataNode := f.Cluster.Nodes()[0]
+
+	deviceIDs, messages := map[string]string{}, map[string][]string{}
+	startDevice := func(start fixture.StartFunc, storeName string) *fixture.Device {
+		user, name, _ := strings.Cut(storeName, "-")
+		config := f.BuildConfig(user, name)
+		config.KeyPackageCount = 6
+		config.Store = requireValue(store.OpenSQLite(filepath.Join(directory, storeName+".db"), make([]byte, 32)))
+		started := requireValue(f.StartDevice(ctx, start, config))
+		deviceIDs[storeName] = started.ID().String()
+		return started
+	}
+	yaw := startDevice(device.Enrol, "yaw-desktop")
+	kofiLaptop, amaLaptop := startDevice(device.Enrol, "kofi-laptop"), startDevice(device.Enrol, "ama-laptop")
+	kofiPhone := startDevice(kofiLaptop.LinkSibling, "kofi-phone")
+	var groups []device.GroupID
+	createGroup := func() { groups = append(groups, requireValue(yaw.CreateGroupWith(ctx, "kofi", "ama"))) }
+	sendToGroups := func(text string, receivers ...*fixture.Device) {
+		for _, group := range groups {
+			checkError(yaw.SyncGroup(ctx, group))
+			requireValue(yaw.Send(ctx, group, []byte(text)))
+			messages[group.String()] = append(messages[group.String()], text)
+		}
+		for _, receiver := range receivers {
+			checkError(receiver.Sync(ctx))
+		}
+	}
+	createGroup()
+	createGroup()
+	checkError(amaLaptop.Sync(ctx))
+	amaPhone := startDevice(amaLaptop.LinkSibling, "ama-phone")
+	sendToGroups("in the inbox, before the finished revocation", kofiLaptop, kofiPhone, amaLaptop, amaPhone)
+	checkError(kofiLaptop.Close())
+	requireValue(kofiPhone.Revoke(ctx, kofiLaptop.ID()))
+	requireValue(kofiPhone.WatchRevocation(ctx, kofiLaptop.ID(), func(*korvelv1.RevocationStatus) {}))
+	sendToGroups("in the inbox, after the finished revocation", kofiPhone, amaLaptop, amaPhone)
+	time.Sleep(2 * time.Second) // kofiPhone uploads KeyPackages
+	for _, closed := range []*fixture.Device{kofiPhone, amaLaptop, amaPhone} {
+		checkError(closed.Close())
+	}
+	sendToGroups("not fetched, in Pebble")
+	time.Sleep(time.Second) // the node flushes
+
+	// With the default retention, later commands stay only in the Raft log.
+	checkError(dataNode.Stop())
+	config := requireValue(node.LoadConfig(dataNode.ConfigPath))
+	config.Storage.LogRetentionBytes = 0
+	checkError(config.Save(dataNode.ConfigPath))
+	checkError(dataNode.Restart())
+	checkError(f.Cluster.WaitHealthy(ctx))
+	createGroup()
+	requireValue(yaw.UpdateLeaf(ctx, groups[0]))
+	sendToGroups("not fetched, in the Raft log")
+	checkError(revokeAsAdministrator(ctx, f.Cluster, amaLaptop))
+	sendToGroups("not fetched, during the pending revocation")
+	f.CloseClients()
+	for _, closed := range []*fixture.Device{yaw, kofiLaptop, kofiPhone, amaLaptop, amaPhone} {
+		checkError(closed.Config.Store.(*store.SQLite).Close())
+	}
+	checkError(dataNode.Kill())
+
+	checkError(os.CopyFS(filepath.Join(directory, "node-1", "data"), os.DirFS(dataNode.DataDirectory)))
+	keys := requireValue(os.ReadFile(filepath.Join(dataNode.Directory, "service-keys.pem")))
+	checkError(os.WriteFile(filepath.Join(directory, "service-keys.pem"), keys, 0o600))
+	manifest := requireValue(json.Marshal(map[string]any{"DeviceIDs": deviceIDs, "Messages": messages}))
+	checkError(os.WriteFile(filepath.Join(directory, "manifest.json"), manifest, 0o600))
+	outputFile := requireValue(os.Create(os.Args[1]))
+	archive := zip.NewWriter(outputFile)
+	checkError(archive.AddFS(os.DirFS(directory)))
+	checkError(archive.Close())
+	checkError(outputFile.Close())
+}
+
+func revokeAsAdministrator(ctx context.Context, cluster *localcluster.Cluster, target *fixture.Device) error {
+	token := requireValue(cluster.SignIn(signin.DevelopmentAdministrator)(ctx, "unused"))
+	channel := requireValue(grpc.NewClient(cluster.ClientAddresses()[0],
+		grpc.WithTransportCredentials(credentials.NewTLS(cluster.ClientTLSConfig()))))
+	defer channel.Close()
+	key := target.ID()
+	ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)
+	request := &korvelv1.RevokeDeviceRequest{User: target.User(), DeviceKey: key[:]}
+	_, err := korvelv1.NewAdminClient(channel).RevokeDevice(ctx, request)
+	return err
+}
