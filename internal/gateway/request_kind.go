@@ -82,6 +82,8 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "cancel_rejoin", destination: destinationGroup},
 	{name: "lease_repair", destination: destinationGroup},
 	{name: "await_unseal", destination: destinationGroup, waitsInShard: true},
+	{name: "deposit_escrow", destination: destinationGroup, maxBytes: largeRequestBytes},
+	{name: "get_escrow", destination: destinationGroup, isRead: true},
 })
 
 func indexRequestKinds(kinds []requestKind) (byNumber [64]*requestKind) {

@@ -24,6 +24,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ExpediteResponse_Verdict int32
+
+const (
+	// No sibling is known to be working, and none is overdue.
+	ExpediteResponse_UNDECIDED  ExpediteResponse_Verdict = 0
+	ExpediteResponse_REFRESHING ExpediteResponse_Verdict = 1
+	ExpediteResponse_EVICT      ExpediteResponse_Verdict = 2
+)
+
+// Enum value maps for ExpediteResponse_Verdict.
+var (
+	ExpediteResponse_Verdict_name = map[int32]string{
+		0: "UNDECIDED",
+		1: "REFRESHING",
+		2: "EVICT",
+	}
+	ExpediteResponse_Verdict_value = map[string]int32{
+		"UNDECIDED":  0,
+		"REFRESHING": 1,
+		"EVICT":      2,
+	}
+)
+
+func (x ExpediteResponse_Verdict) Enum() *ExpediteResponse_Verdict {
+	p := new(ExpediteResponse_Verdict)
+	*p = x
+	return p
+}
+
+func (x ExpediteResponse_Verdict) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ExpediteResponse_Verdict) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_servicepb_service_proto_enumTypes[0].Descriptor()
+}
+
+func (ExpediteResponse_Verdict) Type() protoreflect.EnumType {
+	return &file_internal_servicepb_service_proto_enumTypes[0]
+}
+
+func (x ExpediteResponse_Verdict) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ExpediteResponse_Verdict.Descriptor instead.
+func (ExpediteResponse_Verdict) EnumDescriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{12, 0}
+}
+
 // Caller is the identity that a gateway authenticated.
 type Caller struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -589,6 +639,184 @@ func (x *EvictRequest) GetMayRejoin() bool {
 	return false
 }
 
+// SealRequest raises the minimum revocation count of user's leaves in one group shard (P8).
+type SealRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	User            string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	RevocationCount uint64                 `protobuf:"varint,2,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	// The groups in which user has a leaf or an open join attempt, or is evicted.
+	GroupIds [][]byte `protobuf:"bytes,3,rep,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	// The account's active devices at revocation_count.
+	DeviceKeys    [][]byte `protobuf:"bytes,4,rep,name=device_keys,json=deviceKeys,proto3" json:"device_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealRequest) Reset() {
+	*x = SealRequest{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealRequest) ProtoMessage() {}
+
+func (x *SealRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
+func (*SealRequest) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SealRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *SealRequest) GetRevocationCount() uint64 {
+	if x != nil {
+		return x.RevocationCount
+	}
+	return 0
+}
+
+func (x *SealRequest) GetGroupIds() [][]byte {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
+func (x *SealRequest) GetDeviceKeys() [][]byte {
+	if x != nil {
+		return x.DeviceKeys
+	}
+	return nil
+}
+
+// ExpediteRequest says that a member of a sealed group waits for users of one account shard.
+type ExpediteRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId []byte                 `protobuf:"bytes,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Users   []string               `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
+	// The time for which the group's shard has had its present leader.
+	AvailableMs   int64 `protobuf:"varint,3,opt,name=available_ms,json=availableMs,proto3" json:"available_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpediteRequest) Reset() {
+	*x = ExpediteRequest{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpediteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpediteRequest) ProtoMessage() {}
+
+func (x *ExpediteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpediteRequest.ProtoReflect.Descriptor instead.
+func (*ExpediteRequest) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ExpediteRequest) GetGroupId() []byte {
+	if x != nil {
+		return x.GroupId
+	}
+	return nil
+}
+
+func (x *ExpediteRequest) GetUsers() []string {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *ExpediteRequest) GetAvailableMs() int64 {
+	if x != nil {
+		return x.AvailableMs
+	}
+	return 0
+}
+
+type ExpediteResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each user.
+	Verdicts      []ExpediteResponse_Verdict `protobuf:"varint,1,rep,packed,name=verdicts,proto3,enum=korvel.service.ExpediteResponse_Verdict" json:"verdicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpediteResponse) Reset() {
+	*x = ExpediteResponse{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpediteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpediteResponse) ProtoMessage() {}
+
+func (x *ExpediteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpediteResponse.ProtoReflect.Descriptor instead.
+func (*ExpediteResponse) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ExpediteResponse) GetVerdicts() []ExpediteResponse_Verdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
 // GroupEvent is what a group shard publishes after it appends records.
 type GroupEvent struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -602,7 +830,7 @@ type GroupEvent struct {
 
 func (x *GroupEvent) Reset() {
 	*x = GroupEvent{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[10]
+	mi := &file_internal_servicepb_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +842,7 @@ func (x *GroupEvent) String() string {
 func (*GroupEvent) ProtoMessage() {}
 
 func (x *GroupEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[10]
+	mi := &file_internal_servicepb_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +855,7 @@ func (x *GroupEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEvent.ProtoReflect.Descriptor instead.
 func (*GroupEvent) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{10}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupEvent) GetGroupId() []byte {
@@ -665,7 +893,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[11]
+	mi := &file_internal_servicepb_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +905,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[11]
+	mi := &file_internal_servicepb_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +918,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{11}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LeaseRequest) GetGatewayId() uint64 {
@@ -726,7 +954,7 @@ type RevokedDevice struct {
 
 func (x *RevokedDevice) Reset() {
 	*x = RevokedDevice{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[12]
+	mi := &file_internal_servicepb_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +966,7 @@ func (x *RevokedDevice) String() string {
 func (*RevokedDevice) ProtoMessage() {}
 
 func (x *RevokedDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[12]
+	mi := &file_internal_servicepb_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +979,7 @@ func (x *RevokedDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedDevice.ProtoReflect.Descriptor instead.
 func (*RevokedDevice) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{12}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RevokedDevice) GetUser() string {
@@ -795,7 +1023,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[13]
+	mi := &file_internal_servicepb_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +1035,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[13]
+	mi := &file_internal_servicepb_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +1048,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{13}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LeaseGrant) GetCursor() uint64 {
@@ -867,7 +1095,7 @@ type DeviceState struct {
 
 func (x *DeviceState) Reset() {
 	*x = DeviceState{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[14]
+	mi := &file_internal_servicepb_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +1107,7 @@ func (x *DeviceState) String() string {
 func (*DeviceState) ProtoMessage() {}
 
 func (x *DeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[14]
+	mi := &file_internal_servicepb_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1120,7 @@ func (x *DeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceState.ProtoReflect.Descriptor instead.
 func (*DeviceState) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{14}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeviceState) GetError() *v1.Error {
@@ -940,7 +1168,7 @@ type HeadsRequest struct {
 
 func (x *HeadsRequest) Reset() {
 	*x = HeadsRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[15]
+	mi := &file_internal_servicepb_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1180,7 @@ func (x *HeadsRequest) String() string {
 func (*HeadsRequest) ProtoMessage() {}
 
 func (x *HeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[15]
+	mi := &file_internal_servicepb_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1193,7 @@ func (x *HeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadsRequest.ProtoReflect.Descriptor instead.
 func (*HeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{15}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeadsRequest) GetUsers() []string {
@@ -1013,7 +1241,7 @@ type HeadsResponse struct {
 
 func (x *HeadsResponse) Reset() {
 	*x = HeadsResponse{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[16]
+	mi := &file_internal_servicepb_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1253,7 @@ func (x *HeadsResponse) String() string {
 func (*HeadsResponse) ProtoMessage() {}
 
 func (x *HeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[16]
+	mi := &file_internal_servicepb_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1266,7 @@ func (x *HeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadsResponse.ProtoReflect.Descriptor instead.
 func (*HeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{16}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HeadsResponse) GetAccounts() []*v1.AccountUpdate {
@@ -1093,7 +1321,7 @@ type MissedRecords struct {
 
 func (x *MissedRecords) Reset() {
 	*x = MissedRecords{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[17]
+	mi := &file_internal_servicepb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1333,7 @@ func (x *MissedRecords) String() string {
 func (*MissedRecords) ProtoMessage() {}
 
 func (x *MissedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[17]
+	mi := &file_internal_servicepb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1346,7 @@ func (x *MissedRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedRecords.ProtoReflect.Descriptor instead.
 func (*MissedRecords) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{17}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MissedRecords) GetTopicIndex() uint32 {
@@ -1144,7 +1372,7 @@ type RenewalRequest struct {
 
 func (x *RenewalRequest) Reset() {
 	*x = RenewalRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[18]
+	mi := &file_internal_servicepb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1384,7 @@ func (x *RenewalRequest) String() string {
 func (*RenewalRequest) ProtoMessage() {}
 
 func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[18]
+	mi := &file_internal_servicepb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1397,7 @@ func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewalRequest.ProtoReflect.Descriptor instead.
 func (*RenewalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{18}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RenewalRequest) GetShardId() uint32 {
@@ -1187,7 +1415,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[19]
+	mi := &file_internal_servicepb_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1427,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[19]
+	mi := &file_internal_servicepb_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1440,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{22}
 }
 
 // StreamRequest opens, changes or keeps alive the push stream from a shard's leader to a gateway.
@@ -1233,7 +1461,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[20]
+	mi := &file_internal_servicepb_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1473,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[20]
+	mi := &file_internal_servicepb_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1486,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{20}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StreamRequest) GetStreamId() uint64 {
@@ -1315,7 +1543,7 @@ type StreamResponse struct {
 
 func (x *StreamResponse) Reset() {
 	*x = StreamResponse{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_servicepb_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1555,7 @@ func (x *StreamResponse) String() string {
 func (*StreamResponse) ProtoMessage() {}
 
 func (x *StreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_servicepb_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1568,7 @@ func (x *StreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse.ProtoReflect.Descriptor instead.
 func (*StreamResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{21}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StreamResponse) GetIsClosed() bool {
@@ -1375,7 +1603,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_servicepb_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1615,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_servicepb_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1628,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{22}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Push) GetShardId() uint32 {
@@ -1462,7 +1690,7 @@ type ChunkedResponse struct {
 
 func (x *ChunkedResponse) Reset() {
 	*x = ChunkedResponse{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[23]
+	mi := &file_internal_servicepb_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1702,7 @@ func (x *ChunkedResponse) String() string {
 func (*ChunkedResponse) ProtoMessage() {}
 
 func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[23]
+	mi := &file_internal_servicepb_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1715,7 @@ func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkedResponse.ProtoReflect.Descriptor instead.
 func (*ChunkedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{23}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChunkedResponse) GetChunks() []*Chunk {
@@ -1508,7 +1736,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[24]
+	mi := &file_internal_servicepb_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1748,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[24]
+	mi := &file_internal_servicepb_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1761,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{24}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -1593,7 +1821,24 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x02 \x03(\fR\bgroupIds\x12)\n" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12\x1d\n" +
 	"\n" +
-	"may_rejoin\x18\x04 \x01(\bR\tmayRejoin\"y\n" +
+	"may_rejoin\x18\x04 \x01(\bR\tmayRejoin\"\x8a\x01\n" +
+	"\vSealRequest\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12)\n" +
+	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1b\n" +
+	"\tgroup_ids\x18\x03 \x03(\fR\bgroupIds\x12\x1f\n" +
+	"\vdevice_keys\x18\x04 \x03(\fR\n" +
+	"deviceKeys\"e\n" +
+	"\x0fExpediteRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x14\n" +
+	"\x05users\x18\x02 \x03(\tR\x05users\x12!\n" +
+	"\favailable_ms\x18\x03 \x01(\x03R\vavailableMs\"\x8d\x01\n" +
+	"\x10ExpediteResponse\x12D\n" +
+	"\bverdicts\x18\x01 \x03(\x0e2(.korvel.service.ExpediteResponse.VerdictR\bverdicts\"3\n" +
+	"\aVerdict\x12\r\n" +
+	"\tUNDECIDED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"REFRESHING\x10\x01\x12\t\n" +
+	"\x05EVICT\x10\x02\"y\n" +
 	"\n" +
 	"GroupEvent\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12+\n" +
@@ -1678,66 +1923,72 @@ func file_internal_servicepb_service_proto_rawDescGZIP() []byte {
 	return file_internal_servicepb_service_proto_rawDescData
 }
 
-var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_servicepb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_servicepb_service_proto_goTypes = []any{
-	(*Caller)(nil),              // 0: korvel.service.Caller
-	(*DeviceRequest)(nil),       // 1: korvel.service.DeviceRequest
-	(*JoinAttempt)(nil),         // 2: korvel.service.JoinAttempt
-	(*PrepareJoin)(nil),         // 3: korvel.service.PrepareJoin
-	(*PrepareJoinRequest)(nil),  // 4: korvel.service.PrepareJoinRequest
-	(*PrepareJoinResponse)(nil), // 5: korvel.service.PrepareJoinResponse
-	(*MembershipReport)(nil),    // 6: korvel.service.MembershipReport
-	(*MembershipReports)(nil),   // 7: korvel.service.MembershipReports
-	(*ResolveJoinRequest)(nil),  // 8: korvel.service.ResolveJoinRequest
-	(*EvictRequest)(nil),        // 9: korvel.service.EvictRequest
-	(*GroupEvent)(nil),          // 10: korvel.service.GroupEvent
-	(*LeaseRequest)(nil),        // 11: korvel.service.LeaseRequest
-	(*RevokedDevice)(nil),       // 12: korvel.service.RevokedDevice
-	(*LeaseGrant)(nil),          // 13: korvel.service.LeaseGrant
-	(*DeviceState)(nil),         // 14: korvel.service.DeviceState
-	(*HeadsRequest)(nil),        // 15: korvel.service.HeadsRequest
-	(*HeadsResponse)(nil),       // 16: korvel.service.HeadsResponse
-	(*MissedRecords)(nil),       // 17: korvel.service.MissedRecords
-	(*RenewalRequest)(nil),      // 18: korvel.service.RenewalRequest
-	(*Empty)(nil),               // 19: korvel.service.Empty
-	(*StreamRequest)(nil),       // 20: korvel.service.StreamRequest
-	(*StreamResponse)(nil),      // 21: korvel.service.StreamResponse
-	(*Push)(nil),                // 22: korvel.service.Push
-	(*ChunkedResponse)(nil),     // 23: korvel.service.ChunkedResponse
-	(*Chunk)(nil),               // 24: korvel.service.Chunk
-	(*v1.Request)(nil),          // 25: korvel.v1.Request
-	(*v1.Error)(nil),            // 26: korvel.v1.Error
-	(*v1.Membership)(nil),       // 27: korvel.v1.Membership
-	(*v1.Record)(nil),           // 28: korvel.v1.Record
-	(v1.Device_State)(0),        // 29: korvel.v1.Device.State
-	(*v1.AccountUpdate)(nil),    // 30: korvel.v1.AccountUpdate
+	(ExpediteResponse_Verdict)(0), // 0: korvel.service.ExpediteResponse.Verdict
+	(*Caller)(nil),                // 1: korvel.service.Caller
+	(*DeviceRequest)(nil),         // 2: korvel.service.DeviceRequest
+	(*JoinAttempt)(nil),           // 3: korvel.service.JoinAttempt
+	(*PrepareJoin)(nil),           // 4: korvel.service.PrepareJoin
+	(*PrepareJoinRequest)(nil),    // 5: korvel.service.PrepareJoinRequest
+	(*PrepareJoinResponse)(nil),   // 6: korvel.service.PrepareJoinResponse
+	(*MembershipReport)(nil),      // 7: korvel.service.MembershipReport
+	(*MembershipReports)(nil),     // 8: korvel.service.MembershipReports
+	(*ResolveJoinRequest)(nil),    // 9: korvel.service.ResolveJoinRequest
+	(*EvictRequest)(nil),          // 10: korvel.service.EvictRequest
+	(*SealRequest)(nil),           // 11: korvel.service.SealRequest
+	(*ExpediteRequest)(nil),       // 12: korvel.service.ExpediteRequest
+	(*ExpediteResponse)(nil),      // 13: korvel.service.ExpediteResponse
+	(*GroupEvent)(nil),            // 14: korvel.service.GroupEvent
+	(*LeaseRequest)(nil),          // 15: korvel.service.LeaseRequest
+	(*RevokedDevice)(nil),         // 16: korvel.service.RevokedDevice
+	(*LeaseGrant)(nil),            // 17: korvel.service.LeaseGrant
+	(*DeviceState)(nil),           // 18: korvel.service.DeviceState
+	(*HeadsRequest)(nil),          // 19: korvel.service.HeadsRequest
+	(*HeadsResponse)(nil),         // 20: korvel.service.HeadsResponse
+	(*MissedRecords)(nil),         // 21: korvel.service.MissedRecords
+	(*RenewalRequest)(nil),        // 22: korvel.service.RenewalRequest
+	(*Empty)(nil),                 // 23: korvel.service.Empty
+	(*StreamRequest)(nil),         // 24: korvel.service.StreamRequest
+	(*StreamResponse)(nil),        // 25: korvel.service.StreamResponse
+	(*Push)(nil),                  // 26: korvel.service.Push
+	(*ChunkedResponse)(nil),       // 27: korvel.service.ChunkedResponse
+	(*Chunk)(nil),                 // 28: korvel.service.Chunk
+	(*v1.Request)(nil),            // 29: korvel.v1.Request
+	(*v1.Error)(nil),              // 30: korvel.v1.Error
+	(*v1.Membership)(nil),         // 31: korvel.v1.Membership
+	(*v1.Record)(nil),             // 32: korvel.v1.Record
+	(v1.Device_State)(0),          // 33: korvel.v1.Device.State
+	(*v1.AccountUpdate)(nil),      // 34: korvel.v1.AccountUpdate
 }
 var file_internal_servicepb_service_proto_depIdxs = []int32{
-	0,  // 0: korvel.service.DeviceRequest.caller:type_name -> korvel.service.Caller
-	25, // 1: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
-	2,  // 2: korvel.service.PrepareJoin.attempt:type_name -> korvel.service.JoinAttempt
-	3,  // 3: korvel.service.PrepareJoinRequest.joins:type_name -> korvel.service.PrepareJoin
-	26, // 4: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
-	27, // 5: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
-	2,  // 6: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
-	6,  // 7: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
-	2,  // 8: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
-	28, // 9: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
-	12, // 10: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
-	26, // 11: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
-	29, // 12: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
-	30, // 13: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
-	17, // 14: korvel.service.HeadsResponse.missed_records:type_name -> korvel.service.MissedRecords
-	28, // 15: korvel.service.MissedRecords.records:type_name -> korvel.v1.Record
-	15, // 16: korvel.service.StreamRequest.subscribe:type_name -> korvel.service.HeadsRequest
-	10, // 17: korvel.service.Push.group_events:type_name -> korvel.service.GroupEvent
-	30, // 18: korvel.service.Push.account_update:type_name -> korvel.v1.AccountUpdate
-	24, // 19: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	1,  // 0: korvel.service.DeviceRequest.caller:type_name -> korvel.service.Caller
+	29, // 1: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
+	3,  // 2: korvel.service.PrepareJoin.attempt:type_name -> korvel.service.JoinAttempt
+	4,  // 3: korvel.service.PrepareJoinRequest.joins:type_name -> korvel.service.PrepareJoin
+	30, // 4: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
+	31, // 5: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
+	3,  // 6: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
+	7,  // 7: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
+	3,  // 8: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
+	0,  // 9: korvel.service.ExpediteResponse.verdicts:type_name -> korvel.service.ExpediteResponse.Verdict
+	32, // 10: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
+	16, // 11: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
+	30, // 12: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
+	33, // 13: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
+	34, // 14: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
+	21, // 15: korvel.service.HeadsResponse.missed_records:type_name -> korvel.service.MissedRecords
+	32, // 16: korvel.service.MissedRecords.records:type_name -> korvel.v1.Record
+	19, // 17: korvel.service.StreamRequest.subscribe:type_name -> korvel.service.HeadsRequest
+	14, // 18: korvel.service.Push.group_events:type_name -> korvel.service.GroupEvent
+	34, // 19: korvel.service.Push.account_update:type_name -> korvel.v1.AccountUpdate
+	28, // 20: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_service_proto_init() }
@@ -1750,13 +2001,14 @@ func file_internal_servicepb_service_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_servicepb_service_proto_rawDesc), len(file_internal_servicepb_service_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   25,
+			NumEnums:      1,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_servicepb_service_proto_goTypes,
 		DependencyIndexes: file_internal_servicepb_service_proto_depIdxs,
+		EnumInfos:         file_internal_servicepb_service_proto_enumTypes,
 		MessageInfos:      file_internal_servicepb_service_proto_msgTypes,
 	}.Build()
 	File_internal_servicepb_service_proto = out.File

@@ -129,8 +129,12 @@ type Account struct {
 	// The rows of KeyPackages that expire up to this time may have been deleted.
 	DeletedExpiryUnixMs       int64  `protobuf:"varint,21,opt,name=deleted_expiry_unix_ms,json=deletedExpiryUnixMs,proto3" json:"deleted_expiry_unix_ms,omitempty"`
 	LastResortCredentialEpoch uint64 `protobuf:"varint,22,opt,name=last_resort_credential_epoch,json=lastResortCredentialEpoch,proto3" json:"last_resort_credential_epoch,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// In ascending order. Only the first can have no unsealed shard.
+	Seals []*SealProgress `protobuf:"bytes,23,rep,name=seals,proto3" json:"seals,omitempty"`
+	// Some group has evicted the user, and may encrypt to the keys of the user's devices.
+	HasBeenEvicted bool `protobuf:"varint,24,opt,name=has_been_evicted,json=hasBeenEvicted,proto3" json:"has_been_evicted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -317,6 +321,73 @@ func (x *Account) GetLastResortCredentialEpoch() uint64 {
 	return 0
 }
 
+func (x *Account) GetSeals() []*SealProgress {
+	if x != nil {
+		return x.Seals
+	}
+	return nil
+}
+
+func (x *Account) GetHasBeenEvicted() bool {
+	if x != nil {
+		return x.HasBeenEvicted
+	}
+	return false
+}
+
+// SealProgress states that all group shards but those listed enforce revocation_count (P8).
+type SealProgress struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RevocationCount uint64                 `protobuf:"varint,1,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	UnsealedShards  []*SealProgress_Shard  `protobuf:"bytes,2,rep,name=unsealed_shards,json=unsealedShards,proto3" json:"unsealed_shards,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SealProgress) Reset() {
+	*x = SealProgress{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealProgress) ProtoMessage() {}
+
+func (x *SealProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealProgress.ProtoReflect.Descriptor instead.
+func (*SealProgress) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SealProgress) GetRevocationCount() uint64 {
+	if x != nil {
+		return x.RevocationCount
+	}
+	return 0
+}
+
+func (x *SealProgress) GetUnsealedShards() []*SealProgress_Shard {
+	if x != nil {
+		return x.UnsealedShards
+	}
+	return nil
+}
+
 type Bucket struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RevocationCount uint64                 `protobuf:"varint,1,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
@@ -327,7 +398,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[2]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +410,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[2]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +423,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{2}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Bucket) GetRevocationCount() uint64 {
@@ -380,7 +451,7 @@ type DeviceRow struct {
 
 func (x *DeviceRow) Reset() {
 	*x = DeviceRow{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[3]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +463,7 @@ func (x *DeviceRow) String() string {
 func (*DeviceRow) ProtoMessage() {}
 
 func (x *DeviceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[3]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +476,7 @@ func (x *DeviceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceRow.ProtoReflect.Descriptor instead.
 func (*DeviceRow) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{3}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeviceRow) GetDevice() *v1.Device {
@@ -434,7 +505,7 @@ type InnerGroup struct {
 
 func (x *InnerGroup) Reset() {
 	*x = InnerGroup{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[4]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +517,7 @@ func (x *InnerGroup) String() string {
 func (*InnerGroup) ProtoMessage() {}
 
 func (x *InnerGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[4]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +530,7 @@ func (x *InnerGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerGroup.ProtoReflect.Descriptor instead.
 func (*InnerGroup) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{4}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InnerGroup) GetPublicState() []byte {
@@ -495,7 +566,7 @@ type GenerationCounters struct {
 
 func (x *GenerationCounters) Reset() {
 	*x = GenerationCounters{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[5]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +578,7 @@ func (x *GenerationCounters) String() string {
 func (*GenerationCounters) ProtoMessage() {}
 
 func (x *GenerationCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[5]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +591,7 @@ func (x *GenerationCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationCounters.ProtoReflect.Descriptor instead.
 func (*GenerationCounters) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{5}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GenerationCounters) GetEpochId() []byte {
@@ -554,7 +625,7 @@ type MembershipRow struct {
 
 func (x *MembershipRow) Reset() {
 	*x = MembershipRow{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[6]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +637,7 @@ func (x *MembershipRow) String() string {
 func (*MembershipRow) ProtoMessage() {}
 
 func (x *MembershipRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[6]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +650,7 @@ func (x *MembershipRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRow.ProtoReflect.Descriptor instead.
 func (*MembershipRow) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{6}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MembershipRow) GetMembership() *v1.Membership {
@@ -607,7 +678,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[7]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +690,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[7]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +703,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{7}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Intent) GetJoin() *servicepb.PrepareJoin {
@@ -666,7 +737,7 @@ type KeyPackageRow struct {
 
 func (x *KeyPackageRow) Reset() {
 	*x = KeyPackageRow{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[8]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +749,7 @@ func (x *KeyPackageRow) String() string {
 func (*KeyPackageRow) ProtoMessage() {}
 
 func (x *KeyPackageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[8]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +762,7 @@ func (x *KeyPackageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPackageRow.ProtoReflect.Descriptor instead.
 func (*KeyPackageRow) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{8}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyPackageRow) GetKeyPackage() []byte {
@@ -750,7 +821,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +833,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +846,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{9}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Expiry) GetUser() string {
@@ -836,6 +907,7 @@ type Command struct {
 	//	*Command_RecordEviction
 	//	*Command_ExpireRows
 	//	*Command_ChangeLeaseHolders
+	//	*Command_RecordSeal
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -843,7 +915,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +927,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +940,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{10}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Command) GetFormatVersion() uint32 {
@@ -1034,6 +1106,15 @@ func (x *Command) GetChangeLeaseHolders() *ChangeLeaseHolders {
 	return nil
 }
 
+func (x *Command) GetRecordSeal() *SealProgress {
+	if x != nil {
+		if x, ok := x.Body.(*Command_RecordSeal); ok {
+			return x.RecordSeal
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -1098,6 +1179,10 @@ type Command_ChangeLeaseHolders struct {
 	ChangeLeaseHolders *ChangeLeaseHolders `protobuf:"bytes,18,opt,name=change_lease_holders,json=changeLeaseHolders,proto3,oneof"`
 }
 
+type Command_RecordSeal struct {
+	RecordSeal *SealProgress `protobuf:"bytes,19,opt,name=record_seal,json=recordSeal,proto3,oneof"`
+}
+
 func (*Command_Enrol) isCommand_Body() {}
 
 func (*Command_RequestLink) isCommand_Body() {}
@@ -1128,6 +1213,8 @@ func (*Command_ExpireRows) isCommand_Body() {}
 
 func (*Command_ChangeLeaseHolders) isCommand_Body() {}
 
+func (*Command_RecordSeal) isCommand_Body() {}
+
 // InnerTransition is an inner creation or commit that the leader has validated.
 type InnerTransition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1149,7 +1236,7 @@ type InnerTransition struct {
 
 func (x *InnerTransition) Reset() {
 	*x = InnerTransition{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1248,7 @@ func (x *InnerTransition) String() string {
 func (*InnerTransition) ProtoMessage() {}
 
 func (x *InnerTransition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1261,7 @@ func (x *InnerTransition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerTransition.ProtoReflect.Descriptor instead.
 func (*InnerTransition) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{11}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InnerTransition) GetCredentialEpoch() uint64 {
@@ -1252,7 +1339,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1351,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1364,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{12}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Enrol) GetSignInRevocationCount() uint64 {
@@ -1319,7 +1406,7 @@ type RequestLink struct {
 
 func (x *RequestLink) Reset() {
 	*x = RequestLink{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1418,7 @@ func (x *RequestLink) String() string {
 func (*RequestLink) ProtoMessage() {}
 
 func (x *RequestLink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1431,7 @@ func (x *RequestLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLink.ProtoReflect.Descriptor instead.
 func (*RequestLink) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{13}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RequestLink) GetSignInRevocationCount() uint64 {
@@ -1379,7 +1466,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1478,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1491,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{14}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Revoke) GetSignInRevocationCount() uint64 {
@@ -1436,7 +1523,7 @@ type Deactivate struct {
 
 func (x *Deactivate) Reset() {
 	*x = Deactivate{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1535,7 @@ func (x *Deactivate) String() string {
 func (*Deactivate) ProtoMessage() {}
 
 func (x *Deactivate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1548,7 @@ func (x *Deactivate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deactivate.ProtoReflect.Descriptor instead.
 func (*Deactivate) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{15}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{16}
 }
 
 type Upload struct {
@@ -1476,7 +1563,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1575,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1588,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{16}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Upload) GetUpload() []byte {
@@ -1535,7 +1622,7 @@ type ConfirmLeases struct {
 
 func (x *ConfirmLeases) Reset() {
 	*x = ConfirmLeases{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1634,7 @@ func (x *ConfirmLeases) String() string {
 func (*ConfirmLeases) ProtoMessage() {}
 
 func (x *ConfirmLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1647,7 @@ func (x *ConfirmLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLeases.ProtoReflect.Descriptor instead.
 func (*ConfirmLeases) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{17}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfirmLeases) GetCursor() uint64 {
@@ -1581,7 +1668,7 @@ type LeaseHolder struct {
 
 func (x *LeaseHolder) Reset() {
 	*x = LeaseHolder{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1680,7 @@ func (x *LeaseHolder) String() string {
 func (*LeaseHolder) ProtoMessage() {}
 
 func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1693,7 @@ func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseHolder.ProtoReflect.Descriptor instead.
 func (*LeaseHolder) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{18}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LeaseHolder) GetGatewayId() uint64 {
@@ -1634,7 +1721,7 @@ type ChangeLeaseHolders struct {
 
 func (x *ChangeLeaseHolders) Reset() {
 	*x = ChangeLeaseHolders{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1733,7 @@ func (x *ChangeLeaseHolders) String() string {
 func (*ChangeLeaseHolders) ProtoMessage() {}
 
 func (x *ChangeLeaseHolders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1746,7 @@ func (x *ChangeLeaseHolders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLeaseHolders.ProtoReflect.Descriptor instead.
 func (*ChangeLeaseHolders) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{19}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeLeaseHolders) GetAdded() *LeaseHolder {
@@ -1689,7 +1776,7 @@ type RecordEviction struct {
 
 func (x *RecordEviction) Reset() {
 	*x = RecordEviction{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1788,7 @@ func (x *RecordEviction) String() string {
 func (*RecordEviction) ProtoMessage() {}
 
 func (x *RecordEviction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1801,7 @@ func (x *RecordEviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEviction.ProtoReflect.Descriptor instead.
 func (*RecordEviction) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{20}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordEviction) GetUser() string {
@@ -1746,7 +1833,7 @@ type ExpireRows struct {
 
 func (x *ExpireRows) Reset() {
 	*x = ExpireRows{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1845,7 @@ func (x *ExpireRows) String() string {
 func (*ExpireRows) ProtoMessage() {}
 
 func (x *ExpireRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1858,59 @@ func (x *ExpireRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRows.ProtoReflect.Descriptor instead.
 func (*ExpireRows) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{21}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{22}
+}
+
+type SealProgress_Shard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	GroupCount    uint32                 `protobuf:"varint,2,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealProgress_Shard) Reset() {
+	*x = SealProgress_Shard{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealProgress_Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealProgress_Shard) ProtoMessage() {}
+
+func (x *SealProgress_Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealProgress_Shard.ProtoReflect.Descriptor instead.
+func (*SealProgress_Shard) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *SealProgress_Shard) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SealProgress_Shard) GetGroupCount() uint32 {
+	if x != nil {
+		return x.GroupCount
+	}
+	return 0
 }
 
 type Upload_Entry struct {
@@ -1784,7 +1923,7 @@ type Upload_Entry struct {
 
 func (x *Upload_Entry) Reset() {
 	*x = Upload_Entry{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1935,7 @@ func (x *Upload_Entry) String() string {
 func (*Upload_Entry) ProtoMessage() {}
 
 func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1948,7 @@ func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload_Entry.ProtoReflect.Descriptor instead.
 func (*Upload_Entry) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Upload_Entry) GetRef() []byte {
@@ -1837,7 +1976,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\flease_cursor\x18\x02 \x01(\x04R\vleaseCursor\x12)\n" +
 	"\x10confirmed_cursor\x18\x03 \x01(\x04R\x0fconfirmedCursor\x12\x1f\n" +
 	"\vaudit_count\x18\x04 \x01(\x04R\n" +
-	"auditCount\"\xbf\a\n" +
+	"auditCount\"\x9d\b\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
 	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12%\n" +
@@ -1863,7 +2002,16 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x0flast_resort_ref\x18\x13 \x01(\fR\rlastResortRef\x12:\n" +
 	"\x1alast_resort_expiry_unix_ms\x18\x14 \x01(\x03R\x16lastResortExpiryUnixMs\x123\n" +
 	"\x16deleted_expiry_unix_ms\x18\x15 \x01(\x03R\x13deletedExpiryUnixMs\x12?\n" +
-	"\x1clast_resort_credential_epoch\x18\x16 \x01(\x04R\x19lastResortCredentialEpoch\"G\n" +
+	"\x1clast_resort_credential_epoch\x18\x16 \x01(\x04R\x19lastResortCredentialEpoch\x122\n" +
+	"\x05seals\x18\x17 \x03(\v2\x1c.korvel.account.SealProgressR\x05seals\x12(\n" +
+	"\x10has_been_evicted\x18\x18 \x01(\bR\x0ehasBeenEvicted\"\xc0\x01\n" +
+	"\fSealProgress\x12)\n" +
+	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12K\n" +
+	"\x0funsealed_shards\x18\x02 \x03(\v2\".korvel.account.SealProgress.ShardR\x0eunsealedShards\x1a8\n" +
+	"\x05Shard\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1f\n" +
+	"\vgroup_count\x18\x02 \x01(\rR\n" +
+	"groupCount\"G\n" +
 	"\x06Bucket\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\"v\n" +
@@ -1903,7 +2051,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vlinking_key\x18\x03 \x01(\fR\n" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
-	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\"\xe7\b\n" +
+	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\"\xa8\t\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -1926,7 +2074,9 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x0frecord_eviction\x18\x10 \x01(\v2\x1e.korvel.account.RecordEvictionH\x00R\x0erecordEviction\x12=\n" +
 	"\vexpire_rows\x18\x11 \x01(\v2\x1a.korvel.account.ExpireRowsH\x00R\n" +
 	"expireRows\x12V\n" +
-	"\x14change_lease_holders\x18\x12 \x01(\v2\".korvel.account.ChangeLeaseHoldersH\x00R\x12changeLeaseHoldersB\x06\n" +
+	"\x14change_lease_holders\x18\x12 \x01(\v2\".korvel.account.ChangeLeaseHoldersH\x00R\x12changeLeaseHolders\x12?\n" +
+	"\vrecord_seal\x18\x13 \x01(\v2\x1c.korvel.account.SealProgressH\x00R\n" +
+	"recordSealB\x06\n" +
 	"\x04body\"\xd2\x02\n" +
 	"\x0fInnerTransition\x12)\n" +
 	"\x10credential_epoch\x18\x01 \x01(\x04R\x0fcredentialEpoch\x12)\n" +
@@ -1994,82 +2144,87 @@ func file_internal_account_accountpb_account_proto_rawDescGZIP() []byte {
 	return file_internal_account_accountpb_account_proto_rawDescData
 }
 
-var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*ShardState)(nil),                   // 0: korvel.account.ShardState
 	(*Account)(nil),                      // 1: korvel.account.Account
-	(*Bucket)(nil),                       // 2: korvel.account.Bucket
-	(*DeviceRow)(nil),                    // 3: korvel.account.DeviceRow
-	(*InnerGroup)(nil),                   // 4: korvel.account.InnerGroup
-	(*GenerationCounters)(nil),           // 5: korvel.account.GenerationCounters
-	(*MembershipRow)(nil),                // 6: korvel.account.MembershipRow
-	(*Intent)(nil),                       // 7: korvel.account.Intent
-	(*KeyPackageRow)(nil),                // 8: korvel.account.KeyPackageRow
-	(*Expiry)(nil),                       // 9: korvel.account.Expiry
-	(*Command)(nil),                      // 10: korvel.account.Command
-	(*InnerTransition)(nil),              // 11: korvel.account.InnerTransition
-	(*Enrol)(nil),                        // 12: korvel.account.Enrol
-	(*RequestLink)(nil),                  // 13: korvel.account.RequestLink
-	(*Revoke)(nil),                       // 14: korvel.account.Revoke
-	(*Deactivate)(nil),                   // 15: korvel.account.Deactivate
-	(*Upload)(nil),                       // 16: korvel.account.Upload
-	(*ConfirmLeases)(nil),                // 17: korvel.account.ConfirmLeases
-	(*LeaseHolder)(nil),                  // 18: korvel.account.LeaseHolder
-	(*ChangeLeaseHolders)(nil),           // 19: korvel.account.ChangeLeaseHolders
-	(*RecordEviction)(nil),               // 20: korvel.account.RecordEviction
-	(*ExpireRows)(nil),                   // 21: korvel.account.ExpireRows
-	(*Upload_Entry)(nil),                 // 22: korvel.account.Upload.Entry
-	(*v1.RevocationStatus)(nil),          // 23: korvel.v1.RevocationStatus
-	(*v1.Device)(nil),                    // 24: korvel.v1.Device
-	(*v1.Membership)(nil),                // 25: korvel.v1.Membership
-	(*servicepb.PrepareJoin)(nil),        // 26: korvel.service.PrepareJoin
-	(*servicepb.JoinAttempt)(nil),        // 27: korvel.service.JoinAttempt
-	(*servicepb.Caller)(nil),             // 28: korvel.service.Caller
-	(*v1.InnerMessageRequest)(nil),       // 29: korvel.v1.InnerMessageRequest
-	(*v1.ReserveGenerationsRequest)(nil), // 30: korvel.v1.ReserveGenerationsRequest
-	(*v1.ClaimKeyPackageRequest)(nil),    // 31: korvel.v1.ClaimKeyPackageRequest
-	(*servicepb.PrepareJoinRequest)(nil), // 32: korvel.service.PrepareJoinRequest
-	(*servicepb.MembershipReports)(nil),  // 33: korvel.service.MembershipReports
-	(*v1.GetLinkResponse)(nil),           // 34: korvel.v1.GetLinkResponse
+	(*SealProgress)(nil),                 // 2: korvel.account.SealProgress
+	(*Bucket)(nil),                       // 3: korvel.account.Bucket
+	(*DeviceRow)(nil),                    // 4: korvel.account.DeviceRow
+	(*InnerGroup)(nil),                   // 5: korvel.account.InnerGroup
+	(*GenerationCounters)(nil),           // 6: korvel.account.GenerationCounters
+	(*MembershipRow)(nil),                // 7: korvel.account.MembershipRow
+	(*Intent)(nil),                       // 8: korvel.account.Intent
+	(*KeyPackageRow)(nil),                // 9: korvel.account.KeyPackageRow
+	(*Expiry)(nil),                       // 10: korvel.account.Expiry
+	(*Command)(nil),                      // 11: korvel.account.Command
+	(*InnerTransition)(nil),              // 12: korvel.account.InnerTransition
+	(*Enrol)(nil),                        // 13: korvel.account.Enrol
+	(*RequestLink)(nil),                  // 14: korvel.account.RequestLink
+	(*Revoke)(nil),                       // 15: korvel.account.Revoke
+	(*Deactivate)(nil),                   // 16: korvel.account.Deactivate
+	(*Upload)(nil),                       // 17: korvel.account.Upload
+	(*ConfirmLeases)(nil),                // 18: korvel.account.ConfirmLeases
+	(*LeaseHolder)(nil),                  // 19: korvel.account.LeaseHolder
+	(*ChangeLeaseHolders)(nil),           // 20: korvel.account.ChangeLeaseHolders
+	(*RecordEviction)(nil),               // 21: korvel.account.RecordEviction
+	(*ExpireRows)(nil),                   // 22: korvel.account.ExpireRows
+	(*SealProgress_Shard)(nil),           // 23: korvel.account.SealProgress.Shard
+	(*Upload_Entry)(nil),                 // 24: korvel.account.Upload.Entry
+	(*v1.RevocationStatus)(nil),          // 25: korvel.v1.RevocationStatus
+	(*v1.Device)(nil),                    // 26: korvel.v1.Device
+	(*v1.Membership)(nil),                // 27: korvel.v1.Membership
+	(*servicepb.PrepareJoin)(nil),        // 28: korvel.service.PrepareJoin
+	(*servicepb.JoinAttempt)(nil),        // 29: korvel.service.JoinAttempt
+	(*servicepb.Caller)(nil),             // 30: korvel.service.Caller
+	(*v1.InnerMessageRequest)(nil),       // 31: korvel.v1.InnerMessageRequest
+	(*v1.ReserveGenerationsRequest)(nil), // 32: korvel.v1.ReserveGenerationsRequest
+	(*v1.ClaimKeyPackageRequest)(nil),    // 33: korvel.v1.ClaimKeyPackageRequest
+	(*servicepb.PrepareJoinRequest)(nil), // 34: korvel.service.PrepareJoinRequest
+	(*servicepb.MembershipReports)(nil),  // 35: korvel.service.MembershipReports
+	(*v1.GetLinkResponse)(nil),           // 36: korvel.v1.GetLinkResponse
 }
 var file_internal_account_accountpb_account_proto_depIdxs = []int32{
-	2,  // 0: korvel.account.Account.leaves:type_name -> korvel.account.Bucket
-	2,  // 1: korvel.account.Account.intents:type_name -> korvel.account.Bucket
-	23, // 2: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
-	24, // 3: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
-	23, // 4: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
-	25, // 5: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
-	26, // 6: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
-	27, // 7: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
-	6,  // 8: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
-	28, // 9: korvel.account.Command.caller:type_name -> korvel.service.Caller
-	12, // 10: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
-	13, // 11: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
-	11, // 12: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
-	29, // 13: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
-	14, // 14: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
-	15, // 15: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
-	30, // 16: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
-	16, // 17: korvel.account.Command.upload:type_name -> korvel.account.Upload
-	31, // 18: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
-	32, // 19: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
-	33, // 20: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
-	17, // 21: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
-	20, // 22: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
-	21, // 23: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
-	19, // 24: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
-	4,  // 25: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	34, // 26: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	11, // 27: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	11, // 28: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	22, // 29: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	18, // 30: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	8,  // 31: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	3,  // 0: korvel.account.Account.leaves:type_name -> korvel.account.Bucket
+	3,  // 1: korvel.account.Account.intents:type_name -> korvel.account.Bucket
+	25, // 2: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
+	2,  // 3: korvel.account.Account.seals:type_name -> korvel.account.SealProgress
+	23, // 4: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
+	26, // 5: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
+	25, // 6: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
+	27, // 7: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
+	28, // 8: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
+	29, // 9: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
+	7,  // 10: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
+	30, // 11: korvel.account.Command.caller:type_name -> korvel.service.Caller
+	13, // 12: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
+	14, // 13: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
+	12, // 14: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
+	31, // 15: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	15, // 16: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
+	16, // 17: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
+	32, // 18: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	17, // 19: korvel.account.Command.upload:type_name -> korvel.account.Upload
+	33, // 20: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
+	34, // 21: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
+	35, // 22: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
+	18, // 23: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
+	21, // 24: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
+	22, // 25: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
+	20, // 26: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
+	2,  // 27: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
+	5,  // 28: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	36, // 29: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	12, // 30: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	12, // 31: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	24, // 32: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	19, // 33: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	9,  // 34: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_account_accountpb_account_proto_init() }
@@ -2077,7 +2232,7 @@ func file_internal_account_accountpb_account_proto_init() {
 	if File_internal_account_accountpb_account_proto != nil {
 		return
 	}
-	file_internal_account_accountpb_account_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_account_accountpb_account_proto_msgTypes[11].OneofWrappers = []any{
 		(*Command_Enrol)(nil),
 		(*Command_RequestLink)(nil),
 		(*Command_InnerCommit)(nil),
@@ -2093,6 +2248,7 @@ func file_internal_account_accountpb_account_proto_init() {
 		(*Command_RecordEviction)(nil),
 		(*Command_ExpireRows)(nil),
 		(*Command_ChangeLeaseHolders)(nil),
+		(*Command_RecordSeal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2100,7 +2256,7 @@ func file_internal_account_accountpb_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_account_accountpb_account_proto_rawDesc), len(file_internal_account_accountpb_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

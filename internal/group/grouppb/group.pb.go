@@ -29,7 +29,7 @@ const (
 type Group struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The epoch that the latest refresh or removal started (I4).
+	// The epoch that the latest refresh or removal started (I4). It is epoch + 1 while a commit is required.
 	FirstMessageEpoch uint64 `protobuf:"varint,2,opt,name=first_message_epoch,json=firstMessageEpoch,proto3" json:"first_message_epoch,omitempty"`
 	// The oldest record and the oldest epoch that retention has kept.
 	FirstSequence uint64 `protobuf:"varint,3,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
@@ -42,8 +42,15 @@ type Group struct {
 	MemberCount         uint32 `protobuf:"varint,9,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// The record at which the latest membership started. Every present member may read from there.
 	LastAdditionSequence uint64 `protobuf:"varint,10,opt,name=last_addition_sequence,json=lastAdditionSequence,proto3" json:"last_addition_sequence,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The numbers of leaves below their user's minimum, and of evicted users with a surviving device.
+	StaleLeafCount  uint32 `protobuf:"varint,11,opt,name=stale_leaf_count,json=staleLeafCount,proto3" json:"stale_leaf_count,omitempty"`
+	EscrowUserCount uint32 `protobuf:"varint,12,opt,name=escrow_user_count,json=escrowUserCount,proto3" json:"escrow_user_count,omitempty"`
+	// Rises whenever the devices of those evicted users change.
+	RecipientsVersion uint64 `protobuf:"varint,13,opt,name=recipients_version,json=recipientsVersion,proto3" json:"recipients_version,omitempty"`
+	// The highest epoch that has had an Escrow.
+	LastEscrowEpoch uint64 `protobuf:"varint,14,opt,name=last_escrow_epoch,json=lastEscrowEpoch,proto3" json:"last_escrow_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -142,6 +149,34 @@ func (x *Group) GetMemberCount() uint32 {
 func (x *Group) GetLastAdditionSequence() uint64 {
 	if x != nil {
 		return x.LastAdditionSequence
+	}
+	return 0
+}
+
+func (x *Group) GetStaleLeafCount() uint32 {
+	if x != nil {
+		return x.StaleLeafCount
+	}
+	return 0
+}
+
+func (x *Group) GetEscrowUserCount() uint32 {
+	if x != nil {
+		return x.EscrowUserCount
+	}
+	return 0
+}
+
+func (x *Group) GetRecipientsVersion() uint64 {
+	if x != nil {
+		return x.RecipientsVersion
+	}
+	return 0
+}
+
+func (x *Group) GetLastEscrowEpoch() uint64 {
+	if x != nil {
+		return x.LastEscrowEpoch
 	}
 	return 0
 }
@@ -311,8 +346,10 @@ type Member struct {
 	RevocationCount uint64                 `protobuf:"varint,2,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	Sequence        uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The latest joins and memberships, oldest first.
-	Joins         []*Join `protobuf:"bytes,4,rep,name=joins,proto3" json:"joins,omitempty"`
-	Spans         []*Span `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	Joins []*Join `protobuf:"bytes,4,rep,name=joins,proto3" json:"joins,omitempty"`
+	Spans []*Span `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	// As in Membership.
+	IsDelegated   bool `protobuf:"varint,6,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +419,13 @@ func (x *Member) GetSpans() []*Span {
 	return nil
 }
 
+func (x *Member) GetIsDelegated() bool {
+	if x != nil {
+		return x.IsDelegated
+	}
+	return false
+}
+
 // Join is a Welcome, creation or external commit of a member.
 type Join struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -390,9 +434,11 @@ type Join struct {
 	Epoch uint64                  `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Kind  v1.GetJoinResponse_Kind `protobuf:"varint,3,opt,name=kind,proto3,enum=korvel.v1.GetJoinResponse_Kind" json:"kind,omitempty"`
 	// The index of the member among the recipients of the epoch's Welcome.
-	WelcomeIndex  uint32 `protobuf:"varint,4,opt,name=welcome_index,json=welcomeIndex,proto3" json:"welcome_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WelcomeIndex uint32 `protobuf:"varint,4,opt,name=welcome_index,json=welcomeIndex,proto3" json:"welcome_index,omitempty"`
+	// As in GetJoinResponse.
+	EvictionSequence uint64 `protobuf:"varint,5,opt,name=eviction_sequence,json=evictionSequence,proto3" json:"eviction_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Join) Reset() {
@@ -449,6 +495,13 @@ func (x *Join) GetKind() v1.GetJoinResponse_Kind {
 func (x *Join) GetWelcomeIndex() uint32 {
 	if x != nil {
 		return x.WelcomeIndex
+	}
+	return 0
+}
+
+func (x *Join) GetEvictionSequence() uint64 {
+	if x != nil {
+		return x.EvictionSequence
 	}
 	return 0
 }
@@ -533,6 +586,130 @@ func (x *Removal) GetProposal() []byte {
 	return nil
 }
 
+// Minimum is the row of a user with a revocation. It applies to all groups of the shard.
+type Minimum struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RevocationCount uint64                 `protobuf:"varint,1,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	DeviceKeys      [][]byte               `protobuf:"bytes,2,rep,name=device_keys,json=deviceKeys,proto3" json:"device_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Minimum) Reset() {
+	*x = Minimum{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Minimum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Minimum) ProtoMessage() {}
+
+func (x *Minimum) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Minimum.ProtoReflect.Descriptor instead.
+func (*Minimum) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Minimum) GetRevocationCount() uint64 {
+	if x != nil {
+		return x.RevocationCount
+	}
+	return 0
+}
+
+func (x *Minimum) GetDeviceKeys() [][]byte {
+	if x != nil {
+		return x.DeviceKeys
+	}
+	return nil
+}
+
+// Escrow is the row of one epoch's message keys, encrypted for the devices of evicted users.
+type Escrow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard's clock at the deposit.
+	Clock       uint32 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	MessageKeys []byte `protobuf:"bytes,2,opt,name=message_keys,json=messageKeys,proto3" json:"message_keys,omitempty"`
+	// Both lists have one element for each device.
+	DeviceKeys    [][]byte `protobuf:"bytes,3,rep,name=device_keys,json=deviceKeys,proto3" json:"device_keys,omitempty"`
+	WrappedKeys   [][]byte `protobuf:"bytes,4,rep,name=wrapped_keys,json=wrappedKeys,proto3" json:"wrapped_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Escrow) Reset() {
+	*x = Escrow{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Escrow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Escrow) ProtoMessage() {}
+
+func (x *Escrow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
+func (*Escrow) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Escrow) GetClock() uint32 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Escrow) GetMessageKeys() []byte {
+	if x != nil {
+		return x.MessageKeys
+	}
+	return nil
+}
+
+func (x *Escrow) GetDeviceKeys() [][]byte {
+	if x != nil {
+		return x.DeviceKeys
+	}
+	return nil
+}
+
+func (x *Escrow) GetWrappedKeys() [][]byte {
+	if x != nil {
+		return x.WrappedKeys
+	}
+	return nil
+}
+
 // Counters is the shard's only global row.
 type Counters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -549,7 +726,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +738,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +751,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{6}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Counters) GetClock() uint32 {
@@ -615,14 +792,16 @@ type MemberChange struct {
 	JoinKind     v1.GetJoinResponse_Kind `protobuf:"varint,4,opt,name=join_kind,json=joinKind,proto3,enum=korvel.v1.GetJoinResponse_Kind" json:"join_kind,omitempty"`
 	WelcomeIndex uint32                  `protobuf:"varint,5,opt,name=welcome_index,json=welcomeIndex,proto3" json:"welcome_index,omitempty"`
 	// The user had no leaf before the commit.
-	IsNewLeaf     bool `protobuf:"varint,6,opt,name=is_new_leaf,json=isNewLeaf,proto3" json:"is_new_leaf,omitempty"`
+	IsNewLeaf bool `protobuf:"varint,6,opt,name=is_new_leaf,json=isNewLeaf,proto3" json:"is_new_leaf,omitempty"`
+	// The commit is another user's, and refreshes the leaf by an Update proposal.
+	IsDelegated   bool `protobuf:"varint,7,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +813,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +826,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{7}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -692,6 +871,13 @@ func (x *MemberChange) GetIsNewLeaf() bool {
 	return false
 }
 
+func (x *MemberChange) GetIsDelegated() bool {
+	if x != nil {
+		return x.IsDelegated
+	}
+	return false
+}
+
 // Commit starts an epoch. With a CREATION record it creates the group.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -714,7 +900,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +912,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +925,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{8}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Commit) GetRecord() *v1.Record {
@@ -818,7 +1004,7 @@ type RequestRemoval struct {
 
 func (x *RequestRemoval) Reset() {
 	*x = RequestRemoval{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +1016,7 @@ func (x *RequestRemoval) String() string {
 func (*RequestRemoval) ProtoMessage() {}
 
 func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1029,7 @@ func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRemoval.ProtoReflect.Descriptor instead.
 func (*RequestRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{9}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RequestRemoval) GetEpoch() uint64 {
@@ -867,6 +1053,67 @@ func (x *RequestRemoval) GetIsImmediate() bool {
 	return false
 }
 
+// DepositEscrow stores escrow, unless the epoch has one or the group has another recipients_version.
+type DepositEscrow struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Epoch             uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RecipientsVersion uint64                 `protobuf:"varint,2,opt,name=recipients_version,json=recipientsVersion,proto3" json:"recipients_version,omitempty"`
+	Escrow            *Escrow                `protobuf:"bytes,3,opt,name=escrow,proto3" json:"escrow,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *DepositEscrow) Reset() {
+	*x = DepositEscrow{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepositEscrow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepositEscrow) ProtoMessage() {}
+
+func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepositEscrow.ProtoReflect.Descriptor instead.
+func (*DepositEscrow) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DepositEscrow) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *DepositEscrow) GetRecipientsVersion() uint64 {
+	if x != nil {
+		return x.RecipientsVersion
+	}
+	return 0
+}
+
+func (x *DepositEscrow) GetEscrow() *Escrow {
+	if x != nil {
+		return x.Escrow
+	}
+	return nil
+}
+
 // Resolve bars each attempt that is not applied yet.
 type Resolve struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
@@ -877,7 +1124,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1136,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1149,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{10}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Resolve) GetAttempts() []*servicepb.JoinAttempt {
@@ -925,7 +1172,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1184,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1197,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{11}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Refuse) GetEpoch() uint64 {
@@ -984,7 +1231,7 @@ type AcknowledgeReports struct {
 
 func (x *AcknowledgeReports) Reset() {
 	*x = AcknowledgeReports{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1243,7 @@ func (x *AcknowledgeReports) String() string {
 func (*AcknowledgeReports) ProtoMessage() {}
 
 func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1256,7 @@ func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeReports.ProtoReflect.Descriptor instead.
 func (*AcknowledgeReports) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{12}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcknowledgeReports) GetOutboxId() uint64 {
@@ -1030,7 +1277,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1289,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1302,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{13}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Expire) GetClock() uint32 {
@@ -1085,6 +1332,8 @@ type Command struct {
 	//	*Command_Refuse
 	//	*Command_AcknowledgeReports
 	//	*Command_Expire
+	//	*Command_Seal
+	//	*Command_DepositEscrow
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1092,7 +1341,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1353,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1366,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{14}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Command) GetGroupId() []byte {
@@ -1197,6 +1446,24 @@ func (x *Command) GetExpire() *Expire {
 	return nil
 }
 
+func (x *Command) GetSeal() *servicepb.SealRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Seal); ok {
+			return x.Seal
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDepositEscrow() *DepositEscrow {
+	if x != nil {
+		if x, ok := x.Body.(*Command_DepositEscrow); ok {
+			return x.DepositEscrow
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -1229,6 +1496,14 @@ type Command_Expire struct {
 	Expire *Expire `protobuf:"bytes,9,opt,name=expire,proto3,oneof"`
 }
 
+type Command_Seal struct {
+	Seal *servicepb.SealRequest `protobuf:"bytes,10,opt,name=seal,proto3,oneof"`
+}
+
+type Command_DepositEscrow struct {
+	DepositEscrow *DepositEscrow `protobuf:"bytes,11,opt,name=deposit_escrow,json=depositEscrow,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_RequestRemoval) isCommand_Body() {}
@@ -1243,11 +1518,15 @@ func (*Command_AcknowledgeReports) isCommand_Body() {}
 
 func (*Command_Expire) isCommand_Body() {}
 
+func (*Command_Seal) isCommand_Body() {}
+
+func (*Command_DepositEscrow) isCommand_Body() {}
+
 var File_internal_group_grouppb_group_proto protoreflect.FileDescriptor
 
 const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\x8a\x03\n" +
+	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xbb\x04\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x13first_message_epoch\x18\x02 \x01(\x04R\x11firstMessageEpoch\x12%\n" +
@@ -1260,7 +1539,11 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x15last_removal_sequence\x18\b \x01(\x04R\x13lastRemovalSequence\x12!\n" +
 	"\fmember_count\x18\t \x01(\rR\vmemberCount\x124\n" +
 	"\x16last_addition_sequence\x18\n" +
-	" \x01(\x04R\x14lastAdditionSequence\"\xd6\x01\n" +
+	" \x01(\x04R\x14lastAdditionSequence\x12(\n" +
+	"\x10stale_leaf_count\x18\v \x01(\rR\x0estaleLeafCount\x12*\n" +
+	"\x11escrow_user_count\x18\f \x01(\rR\x0fescrowUserCount\x12-\n" +
+	"\x12recipients_version\x18\r \x01(\x04R\x11recipientsVersion\x12*\n" +
+	"\x11last_escrow_epoch\x18\x0e \x01(\x04R\x0flastEscrowEpoch\"\xd6\x01\n" +
 	"\x05Epoch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fattempt_hash\x18\x02 \x01(\fR\vattemptHash\x12!\n" +
@@ -1275,36 +1558,49 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"firstEpoch\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x1d\n" +
 	"\n" +
-	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\"\xd6\x01\n" +
+	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\"\xf9\x01\n" +
 	"\x06Member\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12(\n" +
 	"\x05joins\x18\x04 \x03(\v2\x12.korvel.group.JoinR\x05joins\x12(\n" +
-	"\x05spans\x18\x05 \x03(\v2\x12.korvel.group.SpanR\x05spans\"\x92\x01\n" +
+	"\x05spans\x18\x05 \x03(\v2\x12.korvel.group.SpanR\x05spans\x12!\n" +
+	"\fis_delegated\x18\x06 \x01(\bR\visDelegated\"\xbf\x01\n" +
 	"\x04Join\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x123\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\x04kind\x12#\n" +
-	"\rwelcome_index\x18\x04 \x01(\rR\fwelcomeIndex\"\xb5\x01\n" +
+	"\rwelcome_index\x18\x04 \x01(\rR\fwelcomeIndex\x12+\n" +
+	"\x11eviction_sequence\x18\x05 \x01(\x04R\x10evictionSequence\"\xb5\x01\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12'\n" +
 	"\x0fleaving_devices\x18\x02 \x03(\fR\x0eleavingDevices\x12*\n" +
 	"\x11evict_below_count\x18\x03 \x01(\x04R\x0fevictBelowCount\x12%\n" +
 	"\x0eis_deactivated\x18\x04 \x01(\bR\risDeactivated\x12\x1a\n" +
-	"\bproposal\x18\x05 \x01(\fR\bproposal\"\x9b\x01\n" +
+	"\bproposal\x18\x05 \x01(\fR\bproposal\"U\n" +
+	"\aMinimum\x12)\n" +
+	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x1f\n" +
+	"\vdevice_keys\x18\x02 \x03(\fR\n" +
+	"deviceKeys\"\x85\x01\n" +
+	"\x06Escrow\x12\x14\n" +
+	"\x05clock\x18\x01 \x01(\rR\x05clock\x12!\n" +
+	"\fmessage_keys\x18\x02 \x01(\fR\vmessageKeys\x12\x1f\n" +
+	"\vdevice_keys\x18\x03 \x03(\fR\n" +
+	"deviceKeys\x12!\n" +
+	"\fwrapped_keys\x18\x04 \x03(\fR\vwrappedKeys\"\x9b\x01\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12$\n" +
 	"\x0elast_outbox_id\x18\x02 \x01(\x04R\flastOutboxId\x12.\n" +
 	"\x13delivered_outbox_id\x18\x03 \x01(\x04R\x11deliveredOutboxId\x12#\n" +
-	"\rexpiry_cutoff\x18\x04 \x01(\rR\fexpiryCutoff\"\x83\x02\n" +
+	"\rexpiry_cutoff\x18\x04 \x01(\rR\fexpiryCutoff\"\xa6\x02\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12<\n" +
 	"\tjoin_kind\x18\x04 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\bjoinKind\x12#\n" +
 	"\rwelcome_index\x18\x05 \x01(\rR\fwelcomeIndex\x12\x1e\n" +
-	"\vis_new_leaf\x18\x06 \x01(\bR\tisNewLeaf\"\xfe\x02\n" +
+	"\vis_new_leaf\x18\x06 \x01(\bR\tisNewLeaf\x12!\n" +
+	"\fis_delegated\x18\a \x01(\bR\visDelegated\"\xfe\x02\n" +
 	"\x06Commit\x12)\n" +
 	"\x06record\x18\x01 \x01(\v2\x11.korvel.v1.RecordR\x06record\x12'\n" +
 	"\x04next\x18\x02 \x01(\v2\x13.korvel.group.EpochR\x04next\x12\x12\n" +
@@ -1318,7 +1614,11 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0eRequestRemoval\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\aremoval\x18\x02 \x01(\v2\x15.korvel.group.RemovalR\aremoval\x12!\n" +
-	"\fis_immediate\x18\x03 \x01(\bR\visImmediate\"B\n" +
+	"\fis_immediate\x18\x03 \x01(\bR\visImmediate\"\x82\x01\n" +
+	"\rDepositEscrow\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
+	"\x12recipients_version\x18\x02 \x01(\x04R\x11recipientsVersion\x12,\n" +
+	"\x06escrow\x18\x03 \x01(\v2\x14.korvel.group.EscrowR\x06escrow\"B\n" +
 	"\aResolve\x127\n" +
 	"\battempts\x18\x01 \x03(\v2\x1b.korvel.service.JoinAttemptR\battempts\"`\n" +
 	"\x06Refuse\x12\x14\n" +
@@ -1329,7 +1629,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\toutbox_id\x18\x01 \x01(\x04R\boutboxId\"K\n" +
 	"\x06Expire\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12+\n" +
-	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\xd4\x03\n" +
+	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\xcd\x04\n" +
 	"\aCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12.\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.korvel.group.CommitH\x00R\x06commit\x12G\n" +
@@ -1338,7 +1638,10 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\aresolve\x18\x06 \x01(\v2\x15.korvel.group.ResolveH\x00R\aresolve\x12.\n" +
 	"\x06refuse\x18\a \x01(\v2\x14.korvel.group.RefuseH\x00R\x06refuse\x12S\n" +
 	"\x13acknowledge_reports\x18\b \x01(\v2 .korvel.group.AcknowledgeReportsH\x00R\x12acknowledgeReports\x12.\n" +
-	"\x06expire\x18\t \x01(\v2\x14.korvel.group.ExpireH\x00R\x06expireB\x06\n" +
+	"\x06expire\x18\t \x01(\v2\x14.korvel.group.ExpireH\x00R\x06expire\x121\n" +
+	"\x04seal\x18\n" +
+	" \x01(\v2\x1b.korvel.service.SealRequestH\x00R\x04seal\x12D\n" +
+	"\x0edeposit_escrow\x18\v \x01(\v2\x1b.korvel.group.DepositEscrowH\x00R\rdepositEscrowB\x06\n" +
 	"\x04bodyB.Z,korvel.example/korvel/internal/group/grouppbb\x06proto3"
 
 var (
@@ -1353,7 +1656,7 @@ func file_internal_group_grouppb_group_proto_rawDescGZIP() []byte {
 	return file_internal_group_grouppb_group_proto_rawDescData
 }
 
-var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*Group)(nil),                  // 0: korvel.group.Group
 	(*Epoch)(nil),                  // 1: korvel.group.Epoch
@@ -1361,46 +1664,53 @@ var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*Member)(nil),                 // 3: korvel.group.Member
 	(*Join)(nil),                   // 4: korvel.group.Join
 	(*Removal)(nil),                // 5: korvel.group.Removal
-	(*Counters)(nil),               // 6: korvel.group.Counters
-	(*MemberChange)(nil),           // 7: korvel.group.MemberChange
-	(*Commit)(nil),                 // 8: korvel.group.Commit
-	(*RequestRemoval)(nil),         // 9: korvel.group.RequestRemoval
-	(*Resolve)(nil),                // 10: korvel.group.Resolve
-	(*Refuse)(nil),                 // 11: korvel.group.Refuse
-	(*AcknowledgeReports)(nil),     // 12: korvel.group.AcknowledgeReports
-	(*Expire)(nil),                 // 13: korvel.group.Expire
-	(*Command)(nil),                // 14: korvel.group.Command
-	(v1.Membership_State)(0),       // 15: korvel.v1.Membership.State
-	(v1.GetJoinResponse_Kind)(0),   // 16: korvel.v1.GetJoinResponse.Kind
-	(*v1.Record)(nil),              // 17: korvel.v1.Record
-	(*servicepb.JoinAttempt)(nil),  // 18: korvel.service.JoinAttempt
-	(*v1.CancelRejoinRequest)(nil), // 19: korvel.v1.CancelRejoinRequest
+	(*Minimum)(nil),                // 6: korvel.group.Minimum
+	(*Escrow)(nil),                 // 7: korvel.group.Escrow
+	(*Counters)(nil),               // 8: korvel.group.Counters
+	(*MemberChange)(nil),           // 9: korvel.group.MemberChange
+	(*Commit)(nil),                 // 10: korvel.group.Commit
+	(*RequestRemoval)(nil),         // 11: korvel.group.RequestRemoval
+	(*DepositEscrow)(nil),          // 12: korvel.group.DepositEscrow
+	(*Resolve)(nil),                // 13: korvel.group.Resolve
+	(*Refuse)(nil),                 // 14: korvel.group.Refuse
+	(*AcknowledgeReports)(nil),     // 15: korvel.group.AcknowledgeReports
+	(*Expire)(nil),                 // 16: korvel.group.Expire
+	(*Command)(nil),                // 17: korvel.group.Command
+	(v1.Membership_State)(0),       // 18: korvel.v1.Membership.State
+	(v1.GetJoinResponse_Kind)(0),   // 19: korvel.v1.GetJoinResponse.Kind
+	(*v1.Record)(nil),              // 20: korvel.v1.Record
+	(*servicepb.JoinAttempt)(nil),  // 21: korvel.service.JoinAttempt
+	(*v1.CancelRejoinRequest)(nil), // 22: korvel.v1.CancelRejoinRequest
+	(*servicepb.SealRequest)(nil),  // 23: korvel.service.SealRequest
 }
 var file_internal_group_grouppb_group_proto_depIdxs = []int32{
-	15, // 0: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
+	18, // 0: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
 	4,  // 1: korvel.group.Member.joins:type_name -> korvel.group.Join
 	2,  // 2: korvel.group.Member.spans:type_name -> korvel.group.Span
-	16, // 3: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	15, // 4: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
-	16, // 5: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	17, // 6: korvel.group.Commit.record:type_name -> korvel.v1.Record
+	19, // 3: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	18, // 4: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
+	19, // 5: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	20, // 6: korvel.group.Commit.record:type_name -> korvel.v1.Record
 	1,  // 7: korvel.group.Commit.next:type_name -> korvel.group.Epoch
-	7,  // 8: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
+	9,  // 8: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
 	5,  // 9: korvel.group.Commit.removals:type_name -> korvel.group.Removal
 	5,  // 10: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
-	18, // 11: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	8,  // 12: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	9,  // 13: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	19, // 14: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	10, // 15: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	11, // 16: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	12, // 17: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	13, // 18: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	7,  // 11: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
+	21, // 12: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	10, // 13: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	11, // 14: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
+	22, // 15: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	13, // 16: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	14, // 17: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	15, // 18: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	16, // 19: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	23, // 20: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	12, // 21: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_group_grouppb_group_proto_init() }
@@ -1408,7 +1718,7 @@ func file_internal_group_grouppb_group_proto_init() {
 	if File_internal_group_grouppb_group_proto != nil {
 		return
 	}
-	file_internal_group_grouppb_group_proto_msgTypes[14].OneofWrappers = []any{
+	file_internal_group_grouppb_group_proto_msgTypes[17].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_RequestRemoval)(nil),
 		(*Command_CancelRejoin)(nil),
@@ -1416,6 +1726,8 @@ func file_internal_group_grouppb_group_proto_init() {
 		(*Command_Refuse)(nil),
 		(*Command_AcknowledgeReports)(nil),
 		(*Command_Expire)(nil),
+		(*Command_Seal)(nil),
+		(*Command_DepositEscrow)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1423,7 +1735,7 @@ func file_internal_group_grouppb_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_group_grouppb_group_proto_rawDesc), len(file_internal_group_grouppb_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -555,6 +555,8 @@ type Request struct {
 	//	*Request_CancelRejoin
 	//	*Request_LeaseRepair
 	//	*Request_AwaitUnseal
+	//	*Request_DepositEscrow
+	//	*Request_GetEscrow
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -888,6 +890,24 @@ func (x *Request) GetAwaitUnseal() *AwaitUnsealRequest {
 	return nil
 }
 
+func (x *Request) GetDepositEscrow() *DepositEscrowRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_DepositEscrow); ok {
+			return x.DepositEscrow
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetEscrow() *GetEscrowRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetEscrow); ok {
+			return x.GetEscrow
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -1012,6 +1032,14 @@ type Request_AwaitUnseal struct {
 	AwaitUnseal *AwaitUnsealRequest `protobuf:"bytes,39,opt,name=await_unseal,json=awaitUnseal,proto3,oneof"`
 }
 
+type Request_DepositEscrow struct {
+	DepositEscrow *DepositEscrowRequest `protobuf:"bytes,40,opt,name=deposit_escrow,json=depositEscrow,proto3,oneof"`
+}
+
+type Request_GetEscrow struct {
+	GetEscrow *GetEscrowRequest `protobuf:"bytes,41,opt,name=get_escrow,json=getEscrow,proto3,oneof"`
+}
+
 func (*Request_Send) isRequest_Body() {}
 
 func (*Request_Commit) isRequest_Body() {}
@@ -1072,6 +1100,10 @@ func (*Request_LeaseRepair) isRequest_Body() {}
 
 func (*Request_AwaitUnseal) isRequest_Body() {}
 
+func (*Request_DepositEscrow) isRequest_Body() {}
+
+func (*Request_GetEscrow) isRequest_Body() {}
+
 // Response answers the request with the same id. A success with nothing to return has no body.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1098,6 +1130,7 @@ type Response struct {
 	//	*Response_GroupInfo
 	//	*Response_RepairLease
 	//	*Response_Unseal
+	//	*Response_Escrow
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1307,6 +1340,15 @@ func (x *Response) GetUnseal() *AwaitUnsealResponse {
 	return nil
 }
 
+func (x *Response) GetEscrow() *GetEscrowResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Escrow); ok {
+			return x.Escrow
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -1379,6 +1421,10 @@ type Response_Unseal struct {
 	Unseal *AwaitUnsealResponse `protobuf:"bytes,19,opt,name=unseal,proto3,oneof"`
 }
 
+type Response_Escrow struct {
+	Escrow *GetEscrowResponse `protobuf:"bytes,20,opt,name=escrow,proto3,oneof"`
+}
+
 func (*Response_Error) isResponse_Body() {}
 
 func (*Response_Send) isResponse_Body() {}
@@ -1412,6 +1458,8 @@ func (*Response_GroupInfo) isResponse_Body() {}
 func (*Response_RepairLease) isResponse_Body() {}
 
 func (*Response_Unseal) isResponse_Body() {}
+
+func (*Response_Escrow) isResponse_Body() {}
 
 var File_proto_korvel_v1_delivery_proto protoreflect.FileDescriptor
 
@@ -1450,7 +1498,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\"\x15\n" +
 	"\x13CloseSessionRequest\"\r\n" +
-	"\vPingRequest\"\x8a\x10\n" +
+	"\vPingRequest\"\x92\x11\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1486,8 +1534,11 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x05leave\x18$ \x01(\v2\x17.korvel.v1.LeaveRequestH\x00R\x05leave\x12E\n" +
 	"\rcancel_rejoin\x18% \x01(\v2\x1e.korvel.v1.CancelRejoinRequestH\x00R\fcancelRejoin\x12B\n" +
 	"\flease_repair\x18& \x01(\v2\x1d.korvel.v1.LeaseRepairRequestH\x00R\vleaseRepair\x12B\n" +
-	"\fawait_unseal\x18' \x01(\v2\x1d.korvel.v1.AwaitUnsealRequestH\x00R\vawaitUnsealB\x06\n" +
-	"\x04body\"\xd2\b\n" +
+	"\fawait_unseal\x18' \x01(\v2\x1d.korvel.v1.AwaitUnsealRequestH\x00R\vawaitUnseal\x12H\n" +
+	"\x0edeposit_escrow\x18( \x01(\v2\x1f.korvel.v1.DepositEscrowRequestH\x00R\rdepositEscrow\x12<\n" +
+	"\n" +
+	"get_escrow\x18) \x01(\v2\x1b.korvel.v1.GetEscrowRequestH\x00R\tgetEscrowB\x06\n" +
+	"\x04body\"\x8a\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x1a.korvel.v1.GenerationRangeR\vgenerations\x12(\n" +
@@ -1512,7 +1563,8 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\n" +
 	"group_info\x18\x11 \x01(\v2\x1f.korvel.v1.GetGroupInfoResponseH\x00R\tgroupInfo\x12C\n" +
 	"\frepair_lease\x18\x12 \x01(\v2\x1e.korvel.v1.LeaseRepairResponseH\x00R\vrepairLease\x128\n" +
-	"\x06unseal\x18\x13 \x01(\v2\x1e.korvel.v1.AwaitUnsealResponseH\x00R\x06unsealB\x06\n" +
+	"\x06unseal\x18\x13 \x01(\v2\x1e.korvel.v1.AwaitUnsealResponseH\x00R\x06unseal\x126\n" +
+	"\x06escrow\x18\x14 \x01(\v2\x1c.korvel.v1.GetEscrowResponseH\x00R\x06escrowB\x06\n" +
 	"\x04body2J\n" +
 	"\bDelivery\x12>\n" +
 	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x01B0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
@@ -1573,20 +1625,23 @@ var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*CancelRejoinRequest)(nil),       // 39: korvel.v1.CancelRejoinRequest
 	(*LeaseRepairRequest)(nil),        // 40: korvel.v1.LeaseRepairRequest
 	(*AwaitUnsealRequest)(nil),        // 41: korvel.v1.AwaitUnsealRequest
-	(*GenerationRange)(nil),           // 42: korvel.v1.GenerationRange
-	(*SendResponse)(nil),              // 43: korvel.v1.SendResponse
-	(*CommitResponse)(nil),            // 44: korvel.v1.CommitResponse
-	(*GetLinkResponse)(nil),           // 45: korvel.v1.GetLinkResponse
-	(*RevocationStatus)(nil),          // 46: korvel.v1.RevocationStatus
-	(*ListDevicesResponse)(nil),       // 47: korvel.v1.ListDevicesResponse
-	(*ClaimKeyPackageResponse)(nil),   // 48: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesResponse)(nil),  // 49: korvel.v1.CountKeyPackagesResponse
-	(*FetchResponse)(nil),             // 50: korvel.v1.FetchResponse
-	(*GetJoinResponse)(nil),           // 51: korvel.v1.GetJoinResponse
-	(*GetTreeResponse)(nil),           // 52: korvel.v1.GetTreeResponse
-	(*GetGroupInfoResponse)(nil),      // 53: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairResponse)(nil),       // 54: korvel.v1.LeaseRepairResponse
-	(*AwaitUnsealResponse)(nil),       // 55: korvel.v1.AwaitUnsealResponse
+	(*DepositEscrowRequest)(nil),      // 42: korvel.v1.DepositEscrowRequest
+	(*GetEscrowRequest)(nil),          // 43: korvel.v1.GetEscrowRequest
+	(*GenerationRange)(nil),           // 44: korvel.v1.GenerationRange
+	(*SendResponse)(nil),              // 45: korvel.v1.SendResponse
+	(*CommitResponse)(nil),            // 46: korvel.v1.CommitResponse
+	(*GetLinkResponse)(nil),           // 47: korvel.v1.GetLinkResponse
+	(*RevocationStatus)(nil),          // 48: korvel.v1.RevocationStatus
+	(*ListDevicesResponse)(nil),       // 49: korvel.v1.ListDevicesResponse
+	(*ClaimKeyPackageResponse)(nil),   // 50: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesResponse)(nil),  // 51: korvel.v1.CountKeyPackagesResponse
+	(*FetchResponse)(nil),             // 52: korvel.v1.FetchResponse
+	(*GetJoinResponse)(nil),           // 53: korvel.v1.GetJoinResponse
+	(*GetTreeResponse)(nil),           // 54: korvel.v1.GetTreeResponse
+	(*GetGroupInfoResponse)(nil),      // 55: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairResponse)(nil),       // 56: korvel.v1.LeaseRepairResponse
+	(*AwaitUnsealResponse)(nil),       // 57: korvel.v1.AwaitUnsealResponse
+	(*GetEscrowResponse)(nil),         // 58: korvel.v1.GetEscrowResponse
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	9,  // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
@@ -1628,31 +1683,34 @@ var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	39, // 36: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
 	40, // 37: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
 	41, // 38: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
-	42, // 39: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	13, // 40: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	43, // 41: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	44, // 42: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	6,  // 43: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	12, // 44: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	45, // 45: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	46, // 46: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	47, // 47: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	42, // 48: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	48, // 49: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	49, // 50: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	50, // 51: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	51, // 52: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	52, // 53: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	53, // 54: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	54, // 55: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
-	55, // 56: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
-	0,  // 57: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
-	1,  // 58: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
-	58, // [58:59] is the sub-list for method output_type
-	57, // [57:58] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	42, // 39: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
+	43, // 40: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
+	44, // 41: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	13, // 42: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	45, // 43: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	46, // 44: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	6,  // 45: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	12, // 46: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	47, // 47: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	48, // 48: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	49, // 49: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	44, // 50: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	50, // 51: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	51, // 52: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	52, // 53: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	53, // 54: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	54, // 55: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	55, // 56: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	56, // 57: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
+	57, // 58: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
+	58, // 59: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
+	0,  // 60: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
+	1,  // 61: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
+	61, // [61:62] is the sub-list for method output_type
+	60, // [60:61] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -1694,6 +1752,8 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_CancelRejoin)(nil),
 		(*Request_LeaseRepair)(nil),
 		(*Request_AwaitUnseal)(nil),
+		(*Request_DepositEscrow)(nil),
+		(*Request_GetEscrow)(nil),
 	}
 	file_proto_korvel_v1_delivery_proto_msgTypes[10].OneofWrappers = []any{
 		(*Response_Error)(nil),
@@ -1713,6 +1773,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Response_GroupInfo)(nil),
 		(*Response_RepairLease)(nil),
 		(*Response_Unseal)(nil),
+		(*Response_Escrow)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

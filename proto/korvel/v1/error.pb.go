@@ -52,6 +52,8 @@ const (
 	Error_NO_KEY_PACKAGE        Error_Code = 21
 	// A revoked device has keys of the group's epoch. Call AwaitUnseal, then encrypt again.
 	Error_GROUP_SEALED Error_Code = 22
+	// Call DepositEscrow, then repeat the identical request.
+	Error_ESCROW_REQUIRED Error_Code = 23
 )
 
 // Enum value maps for Error_Code.
@@ -80,6 +82,7 @@ var (
 		20: "EXPIRED",
 		21: "NO_KEY_PACKAGE",
 		22: "GROUP_SEALED",
+		23: "ESCROW_REQUIRED",
 	}
 	Error_Code_value = map[string]int32{
 		"UNSPECIFIED":           0,
@@ -105,6 +108,7 @@ var (
 		"EXPIRED":               20,
 		"NO_KEY_PACKAGE":        21,
 		"GROUP_SEALED":          22,
+		"ESCROW_REQUIRED":       23,
 	}
 )
 
@@ -147,9 +151,11 @@ type Error struct {
 	RevocationCount uint64 `protobuf:"varint,5,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	// With WRONG_EPOCH or GROUP_SEALED for a message: the group's head and the records after the
 	// request's after_sequence, within the limit of Conflict.records. It may be absent under load.
-	Missed        *FetchResponse `protobuf:"bytes,6,opt,name=missed,proto3" json:"missed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Missed *FetchResponse `protobuf:"bytes,6,opt,name=missed,proto3" json:"missed,omitempty"`
+	// With ESCROW_REQUIRED.
+	EscrowRecipients *EscrowRecipients `protobuf:"bytes,7,opt,name=escrow_recipients,json=escrowRecipients,proto3" json:"escrow_recipients,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -224,18 +230,26 @@ func (x *Error) GetMissed() *FetchResponse {
 	return nil
 }
 
+func (x *Error) GetEscrowRecipients() *EscrowRecipients {
+	if x != nil {
+		return x.EscrowRecipients
+	}
+	return nil
+}
+
 var File_proto_korvel_v1_error_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\xae\x05\n" +
+	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\x8d\x06\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.korvel.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12)\n" +
 	"\x10revocation_count\x18\x05 \x01(\x04R\x0frevocationCount\x120\n" +
-	"\x06missed\x18\x06 \x01(\v2\x18.korvel.v1.FetchResponseR\x06missed\"\xc8\x03\n" +
+	"\x06missed\x18\x06 \x01(\v2\x18.korvel.v1.FetchResponseR\x06missed\x12H\n" +
+	"\x11escrow_recipients\x18\a \x01(\v2\x1b.korvel.v1.EscrowRecipientsR\x10escrowRecipients\"\xdd\x03\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x01\x12\x13\n" +
@@ -262,7 +276,8 @@ const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\x15GENERATIONS_EXHAUSTED\x10\x13\x12\v\n" +
 	"\aEXPIRED\x10\x14\x12\x12\n" +
 	"\x0eNO_KEY_PACKAGE\x10\x15\x12\x10\n" +
-	"\fGROUP_SEALED\x10\x16B0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
+	"\fGROUP_SEALED\x10\x16\x12\x13\n" +
+	"\x0fESCROW_REQUIRED\x10\x17B0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
 
 var (
 	file_proto_korvel_v1_error_proto_rawDescOnce sync.Once
@@ -279,18 +294,20 @@ func file_proto_korvel_v1_error_proto_rawDescGZIP() []byte {
 var file_proto_korvel_v1_error_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_proto_korvel_v1_error_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_proto_korvel_v1_error_proto_goTypes = []any{
-	(Error_Code)(0),       // 0: korvel.v1.Error.Code
-	(*Error)(nil),         // 1: korvel.v1.Error
-	(*FetchResponse)(nil), // 2: korvel.v1.FetchResponse
+	(Error_Code)(0),          // 0: korvel.v1.Error.Code
+	(*Error)(nil),            // 1: korvel.v1.Error
+	(*FetchResponse)(nil),    // 2: korvel.v1.FetchResponse
+	(*EscrowRecipients)(nil), // 3: korvel.v1.EscrowRecipients
 }
 var file_proto_korvel_v1_error_proto_depIdxs = []int32{
 	0, // 0: korvel.v1.Error.code:type_name -> korvel.v1.Error.Code
 	2, // 1: korvel.v1.Error.missed:type_name -> korvel.v1.FetchResponse
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: korvel.v1.Error.escrow_recipients:type_name -> korvel.v1.EscrowRecipients
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_error_proto_init() }

@@ -125,7 +125,7 @@ func (x GetJoinResponse_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetJoinResponse_Kind.Descriptor instead.
 func (GetJoinResponse_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{16, 0}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Record is one entry of a group's log. Sequences start at 1, the creation, and have no holes.
@@ -761,6 +761,8 @@ type SendRequest struct {
 	// The log cursor of the state that encrypted message. The service searches the records after
 	// it for an earlier copy of message and for a duplicate generation_id.
 	AfterSequence uint64 `protobuf:"varint,4,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	// The sender handles ESCROW_REQUIRED. Otherwise evicted users may be unable to read message.
+	CanEscrow     bool `protobuf:"varint,10,opt,name=can_escrow,json=canEscrow,proto3" json:"can_escrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -814,6 +816,13 @@ func (x *SendRequest) GetAfterSequence() uint64 {
 		return x.AfterSequence
 	}
 	return 0
+}
+
+func (x *SendRequest) GetCanEscrow() bool {
+	if x != nil {
+		return x.CanEscrow
+	}
+	return false
 }
 
 type SendResponse struct {
@@ -969,6 +978,228 @@ func (x *AwaitUnsealResponse) GetCommitRequired() bool {
 	return false
 }
 
+// EscrowRecipients lists X25519 keys: those of the evicted users' surviving devices, and padding.
+type EscrowRecipients struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EscrowRecipients) Reset() {
+	*x = EscrowRecipients{}
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EscrowRecipients) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EscrowRecipients) ProtoMessage() {}
+
+func (x *EscrowRecipients) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EscrowRecipients.ProtoReflect.Descriptor instead.
+func (*EscrowRecipients) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *EscrowRecipients) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *EscrowRecipients) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// DepositEscrowRequest stores the message keys of an epoch for the evicted users. The first deposit
+// of an epoch counts. One for an outdated recipients_version has no effect.
+type DepositEscrowRequest struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Epoch             uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RecipientsVersion uint64                 `protobuf:"varint,2,opt,name=recipients_version,json=recipientsVersion,proto3" json:"recipients_version,omitempty"`
+	// Encrypted under a random key.
+	MessageKeys []byte `protobuf:"bytes,3,opt,name=message_keys,json=messageKeys,proto3" json:"message_keys,omitempty"`
+	// That key, encrypted to each of EscrowRecipients.keys in order.
+	WrappedKeys   [][]byte `protobuf:"bytes,4,rep,name=wrapped_keys,json=wrappedKeys,proto3" json:"wrapped_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DepositEscrowRequest) Reset() {
+	*x = DepositEscrowRequest{}
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepositEscrowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepositEscrowRequest) ProtoMessage() {}
+
+func (x *DepositEscrowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepositEscrowRequest.ProtoReflect.Descriptor instead.
+func (*DepositEscrowRequest) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DepositEscrowRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *DepositEscrowRequest) GetRecipientsVersion() uint64 {
+	if x != nil {
+		return x.RecipientsVersion
+	}
+	return 0
+}
+
+func (x *DepositEscrowRequest) GetMessageKeys() []byte {
+	if x != nil {
+		return x.MessageKeys
+	}
+	return nil
+}
+
+func (x *DepositEscrowRequest) GetWrappedKeys() [][]byte {
+	if x != nil {
+		return x.WrappedKeys
+	}
+	return nil
+}
+
+// GetEscrowRequest reads the calling device's part of a deposit, once its user has a leaf again.
+type GetEscrowRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEscrowRequest) Reset() {
+	*x = GetEscrowRequest{}
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEscrowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEscrowRequest) ProtoMessage() {}
+
+func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
+func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GetEscrowRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type GetEscrowResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MessageKeys   []byte                 `protobuf:"bytes,1,opt,name=message_keys,json=messageKeys,proto3" json:"message_keys,omitempty"`
+	WrappedKey    []byte                 `protobuf:"bytes,2,opt,name=wrapped_key,json=wrappedKey,proto3" json:"wrapped_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEscrowResponse) Reset() {
+	*x = GetEscrowResponse{}
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEscrowResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEscrowResponse) ProtoMessage() {}
+
+func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
+func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetEscrowResponse) GetMessageKeys() []byte {
+	if x != nil {
+		return x.MessageKeys
+	}
+	return nil
+}
+
+func (x *GetEscrowResponse) GetWrappedKey() []byte {
+	if x != nil {
+		return x.WrappedKey
+	}
+	return nil
+}
+
 // FetchRequest reads a group's log. A removed member may read up to its removal.
 type FetchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -985,7 +1216,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1228,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1241,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{13}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchRequest) GetAfterSequence() uint64 {
@@ -1055,7 +1286,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1298,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1311,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{14}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchResponse) GetRecords() []*Record {
@@ -1124,7 +1355,7 @@ type GetJoinRequest struct {
 
 func (x *GetJoinRequest) Reset() {
 	*x = GetJoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1367,7 @@ func (x *GetJoinRequest) String() string {
 func (*GetJoinRequest) ProtoMessage() {}
 
 func (x *GetJoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1380,7 @@ func (x *GetJoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJoinRequest.ProtoReflect.Descriptor instead.
 func (*GetJoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{15}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetJoinRequest) GetOmitTree() bool {
@@ -1184,14 +1415,16 @@ type GetJoinResponse struct {
 	// The sequence of the user's latest join.
 	LatestSequence uint64 `protobuf:"varint,9,opt,name=latest_sequence,json=latestSequence,proto3" json:"latest_sequence,omitempty"`
 	// WELCOME: as in Record, for the commit that added the user.
-	ExternalPub   []byte `protobuf:"bytes,10,opt,name=external_pub,json=externalPub,proto3" json:"external_pub,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExternalPub []byte `protobuf:"bytes,10,opt,name=external_pub,json=externalPub,proto3" json:"external_pub,omitempty"`
+	// If the user was evicted until this join: the sequence of the commit that removed the leaf.
+	EvictionSequence uint64 `protobuf:"varint,15,opt,name=eviction_sequence,json=evictionSequence,proto3" json:"eviction_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetJoinResponse) Reset() {
 	*x = GetJoinResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1436,7 @@ func (x *GetJoinResponse) String() string {
 func (*GetJoinResponse) ProtoMessage() {}
 
 func (x *GetJoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1449,7 @@ func (x *GetJoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJoinResponse.ProtoReflect.Descriptor instead.
 func (*GetJoinResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{16}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetJoinResponse) GetKind() GetJoinResponse_Kind {
@@ -1289,6 +1522,13 @@ func (x *GetJoinResponse) GetExternalPub() []byte {
 	return nil
 }
 
+func (x *GetJoinResponse) GetEvictionSequence() uint64 {
+	if x != nil {
+		return x.EvictionSequence
+	}
+	return 0
+}
+
 type GetTreeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1298,7 +1538,7 @@ type GetTreeRequest struct {
 
 func (x *GetTreeRequest) Reset() {
 	*x = GetTreeRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1550,7 @@ func (x *GetTreeRequest) String() string {
 func (*GetTreeRequest) ProtoMessage() {}
 
 func (x *GetTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1563,7 @@ func (x *GetTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTreeRequest.ProtoReflect.Descriptor instead.
 func (*GetTreeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{17}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetTreeRequest) GetEpoch() uint64 {
@@ -1343,7 +1583,7 @@ type GetTreeResponse struct {
 
 func (x *GetTreeResponse) Reset() {
 	*x = GetTreeResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1595,7 @@ func (x *GetTreeResponse) String() string {
 func (*GetTreeResponse) ProtoMessage() {}
 
 func (x *GetTreeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1608,7 @@ func (x *GetTreeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTreeResponse.ProtoReflect.Descriptor instead.
 func (*GetTreeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{18}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetTreeResponse) GetTree() []byte {
@@ -1400,7 +1640,7 @@ type GetGroupInfoRequest struct {
 
 func (x *GetGroupInfoRequest) Reset() {
 	*x = GetGroupInfoRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1652,7 @@ func (x *GetGroupInfoRequest) String() string {
 func (*GetGroupInfoRequest) ProtoMessage() {}
 
 func (x *GetGroupInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1665,7 @@ func (x *GetGroupInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupInfoRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetGroupInfoRequest) GetPruned() bool {
@@ -1462,7 +1702,7 @@ type GetGroupInfoResponse struct {
 
 func (x *GetGroupInfoResponse) Reset() {
 	*x = GetGroupInfoResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1714,7 @@ func (x *GetGroupInfoResponse) String() string {
 func (*GetGroupInfoResponse) ProtoMessage() {}
 
 func (x *GetGroupInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1727,7 @@ func (x *GetGroupInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetGroupInfoResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetGroupInfoResponse) GetGroupInfo() []byte {
@@ -1539,7 +1779,7 @@ type LeaseRepairRequest struct {
 
 func (x *LeaseRepairRequest) Reset() {
 	*x = LeaseRepairRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1791,7 @@ func (x *LeaseRepairRequest) String() string {
 func (*LeaseRepairRequest) ProtoMessage() {}
 
 func (x *LeaseRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1804,7 @@ func (x *LeaseRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRepairRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRepairRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeaseRepairRequest) GetAfterSequence() uint64 {
@@ -1591,7 +1831,7 @@ type LeaseRepairResponse struct {
 
 func (x *LeaseRepairResponse) Reset() {
 	*x = LeaseRepairResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1843,7 @@ func (x *LeaseRepairResponse) String() string {
 func (*LeaseRepairResponse) ProtoMessage() {}
 
 func (x *LeaseRepairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1856,7 @@ func (x *LeaseRepairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRepairResponse.ProtoReflect.Descriptor instead.
 func (*LeaseRepairResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LeaseRepairResponse) GetGranted() bool {
@@ -1642,7 +1882,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1894,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1907,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{23}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{27}
 }
 
 // CancelRejoinRequest removes an evicted user, who has no leaf for a commit to remove.
@@ -1680,7 +1920,7 @@ type CancelRejoinRequest struct {
 
 func (x *CancelRejoinRequest) Reset() {
 	*x = CancelRejoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1932,7 @@ func (x *CancelRejoinRequest) String() string {
 func (*CancelRejoinRequest) ProtoMessage() {}
 
 func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1945,7 @@ func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRejoinRequest.ProtoReflect.Descriptor instead.
 func (*CancelRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{24}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CancelRejoinRequest) GetUser() string {
@@ -1774,11 +2014,14 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"reservedMs\x12/\n" +
 	"\tproposals\x18\x05 \x03(\v2\x11.korvel.v1.RecordR\tproposals\x12'\n" +
 	"\x0fsubmit_proposal\x18\x06 \x01(\bR\x0esubmitProposal\x12$\n" +
-	"\x0eretry_after_ms\x18\a \x01(\rR\fretryAfterMs\"y\n" +
+	"\x0eretry_after_ms\x18\a \x01(\rR\fretryAfterMs\"\x98\x01\n" +
 	"\vSendRequest\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\fR\fgenerationId\x12%\n" +
-	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequenceJ\x04\b\x03\x10\x04\"*\n" +
+	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\x12\x1d\n" +
+	"\n" +
+	"can_escrow\x18\n" +
+	" \x01(\bR\tcanEscrowJ\x04\b\x03\x10\x04\"*\n" +
 	"\fSendResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\";\n" +
 	"\x12AwaitUnsealRequest\x12%\n" +
@@ -1786,7 +2029,21 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x13AwaitUnsealResponse\x120\n" +
 	"\x06missed\x18\x01 \x01(\v2\x18.korvel.v1.FetchResponseR\x06missed\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\bR\x06sealed\x12'\n" +
-	"\x0fcommit_required\x18\x03 \x01(\bR\x0ecommitRequired\"\xa6\x01\n" +
+	"\x0fcommit_required\x18\x03 \x01(\bR\x0ecommitRequired\"@\n" +
+	"\x10EscrowRecipients\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xa1\x01\n" +
+	"\x14DepositEscrowRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
+	"\x12recipients_version\x18\x02 \x01(\x04R\x11recipientsVersion\x12!\n" +
+	"\fmessage_keys\x18\x03 \x01(\fR\vmessageKeys\x12!\n" +
+	"\fwrapped_keys\x18\x04 \x03(\fR\vwrappedKeys\"(\n" +
+	"\x10GetEscrowRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"W\n" +
+	"\x11GetEscrowResponse\x12!\n" +
+	"\fmessage_keys\x18\x01 \x01(\fR\vmessageKeys\x12\x1f\n" +
+	"\vwrapped_key\x18\x02 \x01(\fR\n" +
+	"wrappedKey\"\xa6\x01\n" +
 	"\fFetchRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12(\n" +
@@ -1799,7 +2056,7 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x04 \x01(\x04R\rfirstSequence\"P\n" +
 	"\x0eGetJoinRequest\x12\x1b\n" +
 	"\tomit_tree\x18\x01 \x01(\bR\bomitTree\x12!\n" +
-	"\fmin_sequence\x18\x02 \x01(\x04R\vminSequence\"\xba\x03\n" +
+	"\fmin_sequence\x18\x02 \x01(\x04R\vminSequence\"\xe7\x03\n" +
 	"\x0fGetJoinResponse\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\x04kind\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -1813,7 +2070,8 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x18previous_member_sequence\x18\b \x01(\x04R\x16previousMemberSequence\x12'\n" +
 	"\x0flatest_sequence\x18\t \x01(\x04R\x0elatestSequence\x12!\n" +
 	"\fexternal_pub\x18\n" +
-	" \x01(\fR\vexternalPub\"G\n" +
+	" \x01(\fR\vexternalPub\x12+\n" +
+	"\x11eviction_sequence\x18\x0f \x01(\x04R\x10evictionSequence\"G\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWELCOME\x10\x01\x12\f\n" +
@@ -1860,7 +2118,7 @@ func file_proto_korvel_v1_group_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_group_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(Record_Kind)(0),             // 0: korvel.v1.Record.Kind
 	(GetJoinResponse_Kind)(0),    // 1: korvel.v1.GetJoinResponse.Kind
@@ -1877,18 +2135,22 @@ var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(*SendResponse)(nil),         // 12: korvel.v1.SendResponse
 	(*AwaitUnsealRequest)(nil),   // 13: korvel.v1.AwaitUnsealRequest
 	(*AwaitUnsealResponse)(nil),  // 14: korvel.v1.AwaitUnsealResponse
-	(*FetchRequest)(nil),         // 15: korvel.v1.FetchRequest
-	(*FetchResponse)(nil),        // 16: korvel.v1.FetchResponse
-	(*GetJoinRequest)(nil),       // 17: korvel.v1.GetJoinRequest
-	(*GetJoinResponse)(nil),      // 18: korvel.v1.GetJoinResponse
-	(*GetTreeRequest)(nil),       // 19: korvel.v1.GetTreeRequest
-	(*GetTreeResponse)(nil),      // 20: korvel.v1.GetTreeResponse
-	(*GetGroupInfoRequest)(nil),  // 21: korvel.v1.GetGroupInfoRequest
-	(*GetGroupInfoResponse)(nil), // 22: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairRequest)(nil),   // 23: korvel.v1.LeaseRepairRequest
-	(*LeaseRepairResponse)(nil),  // 24: korvel.v1.LeaseRepairResponse
-	(*LeaveRequest)(nil),         // 25: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),  // 26: korvel.v1.CancelRejoinRequest
+	(*EscrowRecipients)(nil),     // 15: korvel.v1.EscrowRecipients
+	(*DepositEscrowRequest)(nil), // 16: korvel.v1.DepositEscrowRequest
+	(*GetEscrowRequest)(nil),     // 17: korvel.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),    // 18: korvel.v1.GetEscrowResponse
+	(*FetchRequest)(nil),         // 19: korvel.v1.FetchRequest
+	(*FetchResponse)(nil),        // 20: korvel.v1.FetchResponse
+	(*GetJoinRequest)(nil),       // 21: korvel.v1.GetJoinRequest
+	(*GetJoinResponse)(nil),      // 22: korvel.v1.GetJoinResponse
+	(*GetTreeRequest)(nil),       // 23: korvel.v1.GetTreeRequest
+	(*GetTreeResponse)(nil),      // 24: korvel.v1.GetTreeResponse
+	(*GetGroupInfoRequest)(nil),  // 25: korvel.v1.GetGroupInfoRequest
+	(*GetGroupInfoResponse)(nil), // 26: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairRequest)(nil),   // 27: korvel.v1.LeaseRepairRequest
+	(*LeaseRepairResponse)(nil),  // 28: korvel.v1.LeaseRepairResponse
+	(*LeaveRequest)(nil),         // 29: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),  // 30: korvel.v1.CancelRejoinRequest
 }
 var file_proto_korvel_v1_group_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Record.kind:type_name -> korvel.v1.Record.Kind
@@ -1897,7 +2159,7 @@ var file_proto_korvel_v1_group_proto_depIdxs = []int32{
 	10, // 3: korvel.v1.CommitResponse.conflict:type_name -> korvel.v1.Conflict
 	2,  // 4: korvel.v1.Conflict.records:type_name -> korvel.v1.Record
 	2,  // 5: korvel.v1.Conflict.proposals:type_name -> korvel.v1.Record
-	16, // 6: korvel.v1.AwaitUnsealResponse.missed:type_name -> korvel.v1.FetchResponse
+	20, // 6: korvel.v1.AwaitUnsealResponse.missed:type_name -> korvel.v1.FetchResponse
 	2,  // 7: korvel.v1.FetchResponse.records:type_name -> korvel.v1.Record
 	1,  // 8: korvel.v1.GetJoinResponse.kind:type_name -> korvel.v1.GetJoinResponse.Kind
 	9,  // [9:9] is the sub-list for method output_type
@@ -1918,7 +2180,7 @@ func file_proto_korvel_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_group_proto_rawDesc), len(file_proto_korvel_v1_group_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
