@@ -25,6 +25,11 @@ const (
 	MethodChunkedRequest
 	// MethodChunkedRetry is MethodChunkedRequest with the data of every chunk.
 	MethodChunkedRetry
+	MethodOpenStream
+	MethodReadStream
+	MethodFollowTopics
+	MethodListGroups
+	MethodReadRecords
 
 	// FirstServiceMethod is the lowest value for a method that a service defines for itself.
 	FirstServiceMethod shard.Method = 32

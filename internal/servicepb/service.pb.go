@@ -823,7 +823,11 @@ type GroupEvent struct {
 	GroupId []byte                 `protobuf:"bytes,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	Records []*v1.Record           `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	// The users who may read nothing after records[0].
-	RemovedUsers  []string `protobuf:"bytes,3,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
+	RemovedUsers []string `protobuf:"bytes,3,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
+	// The users whose membership starts at records[0].
+	AddedUsers []string `protobuf:"bytes,4,rep,name=added_users,json=addedUsers,proto3" json:"added_users,omitempty"`
+	// The event is one commit that no other member needs before the group's next record.
+	IsDeferrable  bool `protobuf:"varint,5,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,6 +881,20 @@ func (x *GroupEvent) GetRemovedUsers() []string {
 		return x.RemovedUsers
 	}
 	return nil
+}
+
+func (x *GroupEvent) GetAddedUsers() []string {
+	if x != nil {
+		return x.AddedUsers
+	}
+	return nil
+}
+
+func (x *GroupEvent) GetIsDeferrable() bool {
+	if x != nil {
+		return x.IsDeferrable
+	}
+	return false
 }
 
 type LeaseRequest struct {
@@ -1838,12 +1856,15 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\tUNDECIDED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"REFRESHING\x10\x01\x12\t\n" +
-	"\x05EVICT\x10\x02\"y\n" +
+	"\x05EVICT\x10\x02\"\xbf\x01\n" +
 	"\n" +
 	"GroupEvent\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.korvel.v1.RecordR\arecords\x12#\n" +
-	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\"d\n" +
+	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\x12\x1f\n" +
+	"\vadded_users\x18\x04 \x03(\tR\n" +
+	"addedUsers\x12#\n" +
+	"\ris_deferrable\x18\x05 \x01(\bR\fisDeferrable\"d\n" +
 	"\fLeaseRequest\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\x12\x16\n" +

@@ -1129,6 +1129,7 @@ type Response struct {
 	//	*Response_Tree
 	//	*Response_GroupInfo
 	//	*Response_RepairLease
+	//	*Response_Subscribe
 	//	*Response_Unseal
 	//	*Response_Escrow
 	Body          isResponse_Body `protobuf_oneof:"body"`
@@ -1331,6 +1332,15 @@ func (x *Response) GetRepairLease() *LeaseRepairResponse {
 	return nil
 }
 
+func (x *Response) GetSubscribe() *SubscribeResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Subscribe); ok {
+			return x.Subscribe
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetUnseal() *AwaitUnsealResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_Unseal); ok {
@@ -1417,6 +1427,10 @@ type Response_RepairLease struct {
 	RepairLease *LeaseRepairResponse `protobuf:"bytes,18,opt,name=repair_lease,json=repairLease,proto3,oneof"`
 }
 
+type Response_Subscribe struct {
+	Subscribe *SubscribeResponse `protobuf:"bytes,25,opt,name=subscribe,proto3,oneof"`
+}
+
 type Response_Unseal struct {
 	Unseal *AwaitUnsealResponse `protobuf:"bytes,19,opt,name=unseal,proto3,oneof"`
 }
@@ -1456,6 +1470,8 @@ func (*Response_Tree) isResponse_Body() {}
 func (*Response_GroupInfo) isResponse_Body() {}
 
 func (*Response_RepairLease) isResponse_Body() {}
+
+func (*Response_Subscribe) isResponse_Body() {}
 
 func (*Response_Unseal) isResponse_Body() {}
 
@@ -1538,7 +1554,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x0edeposit_escrow\x18( \x01(\v2\x1f.korvel.v1.DepositEscrowRequestH\x00R\rdepositEscrow\x12<\n" +
 	"\n" +
 	"get_escrow\x18) \x01(\v2\x1b.korvel.v1.GetEscrowRequestH\x00R\tgetEscrowB\x06\n" +
-	"\x04body\"\x8a\t\n" +
+	"\x04body\"\xc8\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x1a.korvel.v1.GenerationRangeR\vgenerations\x12(\n" +
@@ -1562,7 +1578,8 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x04tree\x18\x10 \x01(\v2\x1a.korvel.v1.GetTreeResponseH\x00R\x04tree\x12@\n" +
 	"\n" +
 	"group_info\x18\x11 \x01(\v2\x1f.korvel.v1.GetGroupInfoResponseH\x00R\tgroupInfo\x12C\n" +
-	"\frepair_lease\x18\x12 \x01(\v2\x1e.korvel.v1.LeaseRepairResponseH\x00R\vrepairLease\x128\n" +
+	"\frepair_lease\x18\x12 \x01(\v2\x1e.korvel.v1.LeaseRepairResponseH\x00R\vrepairLease\x12<\n" +
+	"\tsubscribe\x18\x19 \x01(\v2\x1c.korvel.v1.SubscribeResponseH\x00R\tsubscribe\x128\n" +
 	"\x06unseal\x18\x13 \x01(\v2\x1e.korvel.v1.AwaitUnsealResponseH\x00R\x06unseal\x126\n" +
 	"\x06escrow\x18\x14 \x01(\v2\x1c.korvel.v1.GetEscrowResponseH\x00R\x06escrowB\x06\n" +
 	"\x04body2J\n" +
@@ -1640,8 +1657,9 @@ var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*GetTreeResponse)(nil),           // 54: korvel.v1.GetTreeResponse
 	(*GetGroupInfoResponse)(nil),      // 55: korvel.v1.GetGroupInfoResponse
 	(*LeaseRepairResponse)(nil),       // 56: korvel.v1.LeaseRepairResponse
-	(*AwaitUnsealResponse)(nil),       // 57: korvel.v1.AwaitUnsealResponse
-	(*GetEscrowResponse)(nil),         // 58: korvel.v1.GetEscrowResponse
+	(*SubscribeResponse)(nil),         // 57: korvel.v1.SubscribeResponse
+	(*AwaitUnsealResponse)(nil),       // 58: korvel.v1.AwaitUnsealResponse
+	(*GetEscrowResponse)(nil),         // 59: korvel.v1.GetEscrowResponse
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	9,  // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
@@ -1702,15 +1720,16 @@ var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	54, // 55: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
 	55, // 56: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
 	56, // 57: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
-	57, // 58: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
-	58, // 59: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
-	0,  // 60: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
-	1,  // 61: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
-	61, // [61:62] is the sub-list for method output_type
-	60, // [60:61] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	57, // 58: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
+	58, // 59: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
+	59, // 60: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
+	0,  // 61: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
+	1,  // 62: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
+	62, // [62:63] is the sub-list for method output_type
+	61, // [61:62] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -1772,6 +1791,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Response_Tree)(nil),
 		(*Response_GroupInfo)(nil),
 		(*Response_RepairLease)(nil),
+		(*Response_Subscribe)(nil),
 		(*Response_Unseal)(nil),
 		(*Response_Escrow)(nil),
 	}

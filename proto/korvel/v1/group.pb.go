@@ -125,7 +125,7 @@ func (x GetJoinResponse_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetJoinResponse_Kind.Descriptor instead.
 func (GetJoinResponse_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20, 0}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Record is one entry of a group's log. Sequences start at 1, the creation, and have no holes.
@@ -348,21 +348,83 @@ func (x *GroupCursor) GetSequence() uint64 {
 	return 0
 }
 
-// SubscribeRequest adds groups to the session's subscriptions. A GroupUpdate follows for each
-// group whose head is past the cursor. Groups that the user may not read are ignored.
+// GroupSummary is a device's position in all its groups, in a size that does not grow with their number.
+// A group belongs to the bucket given by the low 32 bits of XXH64(group ID), modulo the bucket count.
+type GroupSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number.
+	Seed uint64 `protobuf:"fixed64,1,opt,name=seed,proto3" json:"seed,omitempty"`
+	// 1 to 128 sums, modulo 2^64, of XXH64(group ID, sequence, seed), with big-endian 64-bit numbers.
+	Buckets       []uint64 `protobuf:"fixed64,2,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupSummary) Reset() {
+	*x = GroupSummary{}
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupSummary) ProtoMessage() {}
+
+func (x *GroupSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
+func (*GroupSummary) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GroupSummary) GetSeed() uint64 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *GroupSummary) GetBuckets() []uint64 {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+// SubscribeRequest starts pushes to the session, for all groups of its user that the node knows of.
 type SubscribeRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Groups []*GroupCursor         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
-	// How many bytes of the records after the cursors the node may push, if it has them in memory.
-	// The other groups get notifications.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node verifies these groups, ignoring those that the user may not read. Before the response
+	// it pushes a GroupUpdate for each whose head is past the cursor.
+	Groups []*GroupCursor `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// How many bytes of the records after the cursors the node may push. The rest become notifications.
 	MaxRecordBytes uint32 `protobuf:"varint,2,opt,name=max_record_bytes,json=maxRecordBytes,proto3" json:"max_record_bytes,omitempty"`
+	// Instead of groups: the node follows every group that the account lists, and returns a
+	// SubscribeResponse.
+	Summary *GroupSummary `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
+	// With summary: the heads include every record that was acknowledged before this request.
+	// Otherwise they may lag, even behind the device's own cursors.
+	IsLinearizable bool `protobuf:"varint,4,opt,name=is_linearizable,json=isLinearizable,proto3" json:"is_linearizable,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +436,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +449,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{3}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SubscribeRequest) GetGroups() []*GroupCursor {
@@ -404,6 +466,76 @@ func (x *SubscribeRequest) GetMaxRecordBytes() uint32 {
 	return 0
 }
 
+func (x *SubscribeRequest) GetSummary() *GroupSummary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+func (x *SubscribeRequest) GetIsLinearizable() bool {
+	if x != nil {
+		return x.IsLinearizable
+	}
+	return false
+}
+
+// SubscribeResponse compares a GroupSummary with the node's own. Later records are pushed.
+type SubscribeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The indexes of the buckets that differ, ascending. No group of another bucket has changed.
+	ChangedBuckets []uint32 `protobuf:"varint,1,rep,packed,name=changed_buckets,json=changedBuckets,proto3" json:"changed_buckets,omitempty"`
+	// The head of each group in those buckets that the node follows for the user. Subscribe to a group
+	// that is missing here by its cursor.
+	Heads         []*GroupCursor `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscribeResponse) Reset() {
+	*x = SubscribeResponse{}
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscribeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscribeResponse) ProtoMessage() {}
+
+func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
+func (*SubscribeResponse) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SubscribeResponse) GetChangedBuckets() []uint32 {
+	if x != nil {
+		return x.ChangedBuckets
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetHeads() []*GroupCursor {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
+
 type CreateGroupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A GroupInfo of epoch 0 with external_pub and no ratchet_tree.
@@ -416,7 +548,7 @@ type CreateGroupRequest struct {
 
 func (x *CreateGroupRequest) Reset() {
 	*x = CreateGroupRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +560,7 @@ func (x *CreateGroupRequest) String() string {
 func (*CreateGroupRequest) ProtoMessage() {}
 
 func (x *CreateGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +573,7 @@ func (x *CreateGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGroupRequest.ProtoReflect.Descriptor instead.
 func (*CreateGroupRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{4}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateGroupRequest) GetGroupInfo() []byte {
@@ -477,7 +609,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +621,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +634,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{5}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitRequest) GetCommit() []byte {
@@ -559,7 +691,7 @@ type ProposeUpdateRequest struct {
 
 func (x *ProposeUpdateRequest) Reset() {
 	*x = ProposeUpdateRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +703,7 @@ func (x *ProposeUpdateRequest) String() string {
 func (*ProposeUpdateRequest) ProtoMessage() {}
 
 func (x *ProposeUpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +716,7 @@ func (x *ProposeUpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeUpdateRequest.ProtoReflect.Descriptor instead.
 func (*ProposeUpdateRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{6}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProposeUpdateRequest) GetProposal() []byte {
@@ -612,7 +744,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +756,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +769,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{7}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitResponse) GetSequence() uint64 {
@@ -675,7 +807,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +819,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +832,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{8}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Conflict) GetEpoch() uint64 {
@@ -769,7 +901,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +913,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +926,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{9}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SendRequest) GetMessage() []byte {
@@ -834,7 +966,7 @@ type SendResponse struct {
 
 func (x *SendResponse) Reset() {
 	*x = SendResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +978,7 @@ func (x *SendResponse) String() string {
 func (*SendResponse) ProtoMessage() {}
 
 func (x *SendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +991,7 @@ func (x *SendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendResponse.ProtoReflect.Descriptor instead.
 func (*SendResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{10}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SendResponse) GetSequence() uint64 {
@@ -880,7 +1012,7 @@ type AwaitUnsealRequest struct {
 
 func (x *AwaitUnsealRequest) Reset() {
 	*x = AwaitUnsealRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +1024,7 @@ func (x *AwaitUnsealRequest) String() string {
 func (*AwaitUnsealRequest) ProtoMessage() {}
 
 func (x *AwaitUnsealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1037,7 @@ func (x *AwaitUnsealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitUnsealRequest.ProtoReflect.Descriptor instead.
 func (*AwaitUnsealRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{11}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AwaitUnsealRequest) GetAfterSequence() uint64 {
@@ -929,7 +1061,7 @@ type AwaitUnsealResponse struct {
 
 func (x *AwaitUnsealResponse) Reset() {
 	*x = AwaitUnsealResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1073,7 @@ func (x *AwaitUnsealResponse) String() string {
 func (*AwaitUnsealResponse) ProtoMessage() {}
 
 func (x *AwaitUnsealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1086,7 @@ func (x *AwaitUnsealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitUnsealResponse.ProtoReflect.Descriptor instead.
 func (*AwaitUnsealResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{12}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AwaitUnsealResponse) GetMissed() *FetchResponse {
@@ -989,7 +1121,7 @@ type EscrowRecipients struct {
 
 func (x *EscrowRecipients) Reset() {
 	*x = EscrowRecipients{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1133,7 @@ func (x *EscrowRecipients) String() string {
 func (*EscrowRecipients) ProtoMessage() {}
 
 func (x *EscrowRecipients) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1146,7 @@ func (x *EscrowRecipients) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EscrowRecipients.ProtoReflect.Descriptor instead.
 func (*EscrowRecipients) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{13}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EscrowRecipients) GetVersion() uint64 {
@@ -1047,7 +1179,7 @@ type DepositEscrowRequest struct {
 
 func (x *DepositEscrowRequest) Reset() {
 	*x = DepositEscrowRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1191,7 @@ func (x *DepositEscrowRequest) String() string {
 func (*DepositEscrowRequest) ProtoMessage() {}
 
 func (x *DepositEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1204,7 @@ func (x *DepositEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositEscrowRequest.ProtoReflect.Descriptor instead.
 func (*DepositEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{14}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DepositEscrowRequest) GetEpoch() uint64 {
@@ -1113,7 +1245,7 @@ type GetEscrowRequest struct {
 
 func (x *GetEscrowRequest) Reset() {
 	*x = GetEscrowRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1257,7 @@ func (x *GetEscrowRequest) String() string {
 func (*GetEscrowRequest) ProtoMessage() {}
 
 func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1270,7 @@ func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{15}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetEscrowRequest) GetEpoch() uint64 {
@@ -1158,7 +1290,7 @@ type GetEscrowResponse struct {
 
 func (x *GetEscrowResponse) Reset() {
 	*x = GetEscrowResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1302,7 @@ func (x *GetEscrowResponse) String() string {
 func (*GetEscrowResponse) ProtoMessage() {}
 
 func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1315,7 @@ func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
 func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{16}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetEscrowResponse) GetMessageKeys() []byte {
@@ -1216,7 +1348,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1360,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1373,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{17}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchRequest) GetAfterSequence() uint64 {
@@ -1286,7 +1418,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1430,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1443,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{18}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FetchResponse) GetRecords() []*Record {
@@ -1355,7 +1487,7 @@ type GetJoinRequest struct {
 
 func (x *GetJoinRequest) Reset() {
 	*x = GetJoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1499,7 @@ func (x *GetJoinRequest) String() string {
 func (*GetJoinRequest) ProtoMessage() {}
 
 func (x *GetJoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1512,7 @@ func (x *GetJoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJoinRequest.ProtoReflect.Descriptor instead.
 func (*GetJoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetJoinRequest) GetOmitTree() bool {
@@ -1424,7 +1556,7 @@ type GetJoinResponse struct {
 
 func (x *GetJoinResponse) Reset() {
 	*x = GetJoinResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1568,7 @@ func (x *GetJoinResponse) String() string {
 func (*GetJoinResponse) ProtoMessage() {}
 
 func (x *GetJoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1581,7 @@ func (x *GetJoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJoinResponse.ProtoReflect.Descriptor instead.
 func (*GetJoinResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetJoinResponse) GetKind() GetJoinResponse_Kind {
@@ -1538,7 +1670,7 @@ type GetTreeRequest struct {
 
 func (x *GetTreeRequest) Reset() {
 	*x = GetTreeRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1682,7 @@ func (x *GetTreeRequest) String() string {
 func (*GetTreeRequest) ProtoMessage() {}
 
 func (x *GetTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1695,7 @@ func (x *GetTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTreeRequest.ProtoReflect.Descriptor instead.
 func (*GetTreeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetTreeRequest) GetEpoch() uint64 {
@@ -1583,7 +1715,7 @@ type GetTreeResponse struct {
 
 func (x *GetTreeResponse) Reset() {
 	*x = GetTreeResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1727,7 @@ func (x *GetTreeResponse) String() string {
 func (*GetTreeResponse) ProtoMessage() {}
 
 func (x *GetTreeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1740,7 @@ func (x *GetTreeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTreeResponse.ProtoReflect.Descriptor instead.
 func (*GetTreeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetTreeResponse) GetTree() []byte {
@@ -1640,7 +1772,7 @@ type GetGroupInfoRequest struct {
 
 func (x *GetGroupInfoRequest) Reset() {
 	*x = GetGroupInfoRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1784,7 @@ func (x *GetGroupInfoRequest) String() string {
 func (*GetGroupInfoRequest) ProtoMessage() {}
 
 func (x *GetGroupInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1797,7 @@ func (x *GetGroupInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupInfoRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{23}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetGroupInfoRequest) GetPruned() bool {
@@ -1702,7 +1834,7 @@ type GetGroupInfoResponse struct {
 
 func (x *GetGroupInfoResponse) Reset() {
 	*x = GetGroupInfoResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1846,7 @@ func (x *GetGroupInfoResponse) String() string {
 func (*GetGroupInfoResponse) ProtoMessage() {}
 
 func (x *GetGroupInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1859,7 @@ func (x *GetGroupInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetGroupInfoResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{24}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetGroupInfoResponse) GetGroupInfo() []byte {
@@ -1779,7 +1911,7 @@ type LeaseRepairRequest struct {
 
 func (x *LeaseRepairRequest) Reset() {
 	*x = LeaseRepairRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1923,7 @@ func (x *LeaseRepairRequest) String() string {
 func (*LeaseRepairRequest) ProtoMessage() {}
 
 func (x *LeaseRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1936,7 @@ func (x *LeaseRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRepairRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRepairRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{25}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LeaseRepairRequest) GetAfterSequence() uint64 {
@@ -1831,7 +1963,7 @@ type LeaseRepairResponse struct {
 
 func (x *LeaseRepairResponse) Reset() {
 	*x = LeaseRepairResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1975,7 @@ func (x *LeaseRepairResponse) String() string {
 func (*LeaseRepairResponse) ProtoMessage() {}
 
 func (x *LeaseRepairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1988,7 @@ func (x *LeaseRepairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRepairResponse.ProtoReflect.Descriptor instead.
 func (*LeaseRepairResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{26}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LeaseRepairResponse) GetGranted() bool {
@@ -1882,7 +2014,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2026,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2039,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{27}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{29}
 }
 
 // CancelRejoinRequest removes an evicted user, who has no leaf for a commit to remove.
@@ -1920,7 +2052,7 @@ type CancelRejoinRequest struct {
 
 func (x *CancelRejoinRequest) Reset() {
 	*x = CancelRejoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2064,7 @@ func (x *CancelRejoinRequest) String() string {
 func (*CancelRejoinRequest) ProtoMessage() {}
 
 func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2077,7 @@ func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRejoinRequest.ProtoReflect.Descriptor instead.
 func (*CancelRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{28}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CancelRejoinRequest) GetUser() string {
@@ -1983,10 +2115,18 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"sessionIds\"D\n" +
 	"\vGroupCursor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"l\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"<\n" +
+	"\fGroupSummary\x12\x12\n" +
+	"\x04seed\x18\x01 \x01(\x06R\x04seed\x12\x18\n" +
+	"\abuckets\x18\x02 \x03(\x06R\abuckets\"\xc8\x01\n" +
 	"\x10SubscribeRequest\x12.\n" +
 	"\x06groups\x18\x01 \x03(\v2\x16.korvel.v1.GroupCursorR\x06groups\x12(\n" +
-	"\x10max_record_bytes\x18\x02 \x01(\rR\x0emaxRecordBytes\"G\n" +
+	"\x10max_record_bytes\x18\x02 \x01(\rR\x0emaxRecordBytes\x121\n" +
+	"\asummary\x18\x03 \x01(\v2\x17.korvel.v1.GroupSummaryR\asummary\x12'\n" +
+	"\x0fis_linearizable\x18\x04 \x01(\bR\x0eisLinearizable\"j\n" +
+	"\x11SubscribeResponse\x12'\n" +
+	"\x0fchanged_buckets\x18\x01 \x03(\rR\x0echangedBuckets\x12,\n" +
+	"\x05heads\x18\x02 \x03(\v2\x16.korvel.v1.GroupCursorR\x05heads\"G\n" +
 	"\x12CreateGroupRequest\x12\x1d\n" +
 	"\n" +
 	"group_info\x18\x01 \x01(\fR\tgroupInfo\x12\x12\n" +
@@ -2118,55 +2258,59 @@ func file_proto_korvel_v1_group_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_group_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(Record_Kind)(0),             // 0: korvel.v1.Record.Kind
 	(GetJoinResponse_Kind)(0),    // 1: korvel.v1.GetJoinResponse.Kind
 	(*Record)(nil),               // 2: korvel.v1.Record
 	(*GroupUpdate)(nil),          // 3: korvel.v1.GroupUpdate
 	(*GroupCursor)(nil),          // 4: korvel.v1.GroupCursor
-	(*SubscribeRequest)(nil),     // 5: korvel.v1.SubscribeRequest
-	(*CreateGroupRequest)(nil),   // 6: korvel.v1.CreateGroupRequest
-	(*CommitRequest)(nil),        // 7: korvel.v1.CommitRequest
-	(*ProposeUpdateRequest)(nil), // 8: korvel.v1.ProposeUpdateRequest
-	(*CommitResponse)(nil),       // 9: korvel.v1.CommitResponse
-	(*Conflict)(nil),             // 10: korvel.v1.Conflict
-	(*SendRequest)(nil),          // 11: korvel.v1.SendRequest
-	(*SendResponse)(nil),         // 12: korvel.v1.SendResponse
-	(*AwaitUnsealRequest)(nil),   // 13: korvel.v1.AwaitUnsealRequest
-	(*AwaitUnsealResponse)(nil),  // 14: korvel.v1.AwaitUnsealResponse
-	(*EscrowRecipients)(nil),     // 15: korvel.v1.EscrowRecipients
-	(*DepositEscrowRequest)(nil), // 16: korvel.v1.DepositEscrowRequest
-	(*GetEscrowRequest)(nil),     // 17: korvel.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),    // 18: korvel.v1.GetEscrowResponse
-	(*FetchRequest)(nil),         // 19: korvel.v1.FetchRequest
-	(*FetchResponse)(nil),        // 20: korvel.v1.FetchResponse
-	(*GetJoinRequest)(nil),       // 21: korvel.v1.GetJoinRequest
-	(*GetJoinResponse)(nil),      // 22: korvel.v1.GetJoinResponse
-	(*GetTreeRequest)(nil),       // 23: korvel.v1.GetTreeRequest
-	(*GetTreeResponse)(nil),      // 24: korvel.v1.GetTreeResponse
-	(*GetGroupInfoRequest)(nil),  // 25: korvel.v1.GetGroupInfoRequest
-	(*GetGroupInfoResponse)(nil), // 26: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairRequest)(nil),   // 27: korvel.v1.LeaseRepairRequest
-	(*LeaseRepairResponse)(nil),  // 28: korvel.v1.LeaseRepairResponse
-	(*LeaveRequest)(nil),         // 29: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),  // 30: korvel.v1.CancelRejoinRequest
+	(*GroupSummary)(nil),         // 5: korvel.v1.GroupSummary
+	(*SubscribeRequest)(nil),     // 6: korvel.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),    // 7: korvel.v1.SubscribeResponse
+	(*CreateGroupRequest)(nil),   // 8: korvel.v1.CreateGroupRequest
+	(*CommitRequest)(nil),        // 9: korvel.v1.CommitRequest
+	(*ProposeUpdateRequest)(nil), // 10: korvel.v1.ProposeUpdateRequest
+	(*CommitResponse)(nil),       // 11: korvel.v1.CommitResponse
+	(*Conflict)(nil),             // 12: korvel.v1.Conflict
+	(*SendRequest)(nil),          // 13: korvel.v1.SendRequest
+	(*SendResponse)(nil),         // 14: korvel.v1.SendResponse
+	(*AwaitUnsealRequest)(nil),   // 15: korvel.v1.AwaitUnsealRequest
+	(*AwaitUnsealResponse)(nil),  // 16: korvel.v1.AwaitUnsealResponse
+	(*EscrowRecipients)(nil),     // 17: korvel.v1.EscrowRecipients
+	(*DepositEscrowRequest)(nil), // 18: korvel.v1.DepositEscrowRequest
+	(*GetEscrowRequest)(nil),     // 19: korvel.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),    // 20: korvel.v1.GetEscrowResponse
+	(*FetchRequest)(nil),         // 21: korvel.v1.FetchRequest
+	(*FetchResponse)(nil),        // 22: korvel.v1.FetchResponse
+	(*GetJoinRequest)(nil),       // 23: korvel.v1.GetJoinRequest
+	(*GetJoinResponse)(nil),      // 24: korvel.v1.GetJoinResponse
+	(*GetTreeRequest)(nil),       // 25: korvel.v1.GetTreeRequest
+	(*GetTreeResponse)(nil),      // 26: korvel.v1.GetTreeResponse
+	(*GetGroupInfoRequest)(nil),  // 27: korvel.v1.GetGroupInfoRequest
+	(*GetGroupInfoResponse)(nil), // 28: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairRequest)(nil),   // 29: korvel.v1.LeaseRepairRequest
+	(*LeaseRepairResponse)(nil),  // 30: korvel.v1.LeaseRepairResponse
+	(*LeaveRequest)(nil),         // 31: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),  // 32: korvel.v1.CancelRejoinRequest
 }
 var file_proto_korvel_v1_group_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Record.kind:type_name -> korvel.v1.Record.Kind
 	2,  // 1: korvel.v1.GroupUpdate.records:type_name -> korvel.v1.Record
 	4,  // 2: korvel.v1.SubscribeRequest.groups:type_name -> korvel.v1.GroupCursor
-	10, // 3: korvel.v1.CommitResponse.conflict:type_name -> korvel.v1.Conflict
-	2,  // 4: korvel.v1.Conflict.records:type_name -> korvel.v1.Record
-	2,  // 5: korvel.v1.Conflict.proposals:type_name -> korvel.v1.Record
-	20, // 6: korvel.v1.AwaitUnsealResponse.missed:type_name -> korvel.v1.FetchResponse
-	2,  // 7: korvel.v1.FetchResponse.records:type_name -> korvel.v1.Record
-	1,  // 8: korvel.v1.GetJoinResponse.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	5,  // 3: korvel.v1.SubscribeRequest.summary:type_name -> korvel.v1.GroupSummary
+	4,  // 4: korvel.v1.SubscribeResponse.heads:type_name -> korvel.v1.GroupCursor
+	12, // 5: korvel.v1.CommitResponse.conflict:type_name -> korvel.v1.Conflict
+	2,  // 6: korvel.v1.Conflict.records:type_name -> korvel.v1.Record
+	2,  // 7: korvel.v1.Conflict.proposals:type_name -> korvel.v1.Record
+	22, // 8: korvel.v1.AwaitUnsealResponse.missed:type_name -> korvel.v1.FetchResponse
+	2,  // 9: korvel.v1.FetchResponse.records:type_name -> korvel.v1.Record
+	1,  // 10: korvel.v1.GetJoinResponse.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_group_proto_init() }
@@ -2180,7 +2324,7 @@ func file_proto_korvel_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_group_proto_rawDesc), len(file_proto_korvel_v1_group_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

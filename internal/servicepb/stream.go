@@ -1,0 +1,18 @@
+package servicepb
+
+import "korvel.example/korvel/internal/traffic"
+
+// MaxPushedRecordBytes is the size above which a record is announced to devices instead of pushed.
+const MaxPushedRecordBytes = 2 << 20
+
+// The methods that gateways use for push.
+var (
+	// Served by package push for both kinds of shard.
+	OpenStream   = NewStub[OpenStreamRequest, OpenStreamResponse](MethodOpenStream)
+	ReadStream   = NewStub[ReadStreamRequest, ReadStreamResponse](MethodReadStream)
+	FollowTopics = NewStub[FollowRequest, FollowResponse](MethodFollowTopics)
+
+	// ListGroups is served by account shards, and ReadRecords by group shards.
+	ListGroups  = NewStub[UserList, ListGroupsResponse](MethodListGroups)
+	ReadRecords = NewStub[ReadRecordsRequest, ReadRecordsResponse](MethodReadRecords).WithClass(traffic.Bulk)
+)
