@@ -132,6 +132,7 @@ func (t *transaction) editAccount(user string) *editor {
 func (t *transaction) editShardState() *accountpb.ShardState {
 	if t.shardState == nil {
 		t.shardState = GetShardState(t.store)
+		t.shardState.FormatVersion = FormatVersion
 	}
 	return t.shardState
 }

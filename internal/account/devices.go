@@ -37,6 +37,11 @@ func newDeactivatedError(user string) *korvelv1.Error {
 	return korvelv1.Errorf(korvelv1.Error_ACCOUNT_DEACTIVATED, "the account of user %q is deactivated", user)
 }
 
+// GetOrganization returns the organization to which account belongs.
+func GetOrganization(account *accountpb.Account) string {
+	return cmp.Or(account.GetOrganization(), korvelv1.DefaultOrganization)
+}
+
 // GetDeviceState returns what a gateway needs to open a session for caller.
 func GetDeviceState(reader shard.Reader, caller *servicepb.Caller) *servicepb.DeviceState {
 	state := classifyCaller(reader, GetAccount(reader, caller.User), caller)
@@ -47,6 +52,7 @@ func GetDeviceState(reader shard.Reader, caller *servicepb.Caller) *servicepb.De
 func classifyCaller(reader shard.Reader, account *accountpb.Account, caller *servicepb.Caller) *servicepb.DeviceState {
 	state := &servicepb.DeviceState{State: korvelv1.Device_ACTIVE, RevocationCount: account.GetRevocationCount()}
 	if containsKey(account.GetActiveKeys(), caller.DeviceKey) {
+		state.Organization = GetOrganization(account)
 		return state
 	}
 	state.State = getDevice(reader, caller.User, caller.DeviceKey).GetDevice().GetState()
@@ -111,6 +117,8 @@ func (e *editor) enrolDevice(command *accountpb.Enrol) error {
 	action := korvelv1.AuditEntry_ENROLLED
 	if e.HeadSequence > 0 {
 		action = korvelv1.AuditEntry_RECOVERED
+	} else {
+		e.Organization = command.Organization
 	}
 	e.revokeAllDevices()
 	e.activateDevice(&korvelv1.Device{Key: key, Name: command.DeviceName, CreatedUnixMs: e.unixMs})

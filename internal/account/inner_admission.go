@@ -37,6 +37,18 @@ func ReadInnerSnapshot(reader shard.Reader, caller *servicepb.Caller) *InnerSnap
 	return snapshot
 }
 
+// CheckOrganization validates the organization of a sign-in that would create the caller's account.
+// An existing account keeps its own, so a missing claim never prevents a recovery.
+func (s *InnerSnapshot) CheckOrganization(organization string) error {
+	switch {
+	case s.account.GetHeadSequence() > 0:
+		return nil
+	case organization == "":
+		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "sign_in has a token without the organization claim")
+	}
+	return checkName("organization", organization)
+}
+
 // ExportInnerGroup returns what a device needs to resync in group.
 func ExportInnerGroup(group *accountpb.InnerGroup) (*korvelv1.GetGroupInfoResponse, error) {
 	tree, err := mls.LoadTree(innerConfig, group.GetTreeSnapshot())

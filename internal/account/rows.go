@@ -10,8 +10,8 @@ import (
 	"korvel.example/korvel/internal/shard"
 )
 
-// FormatVersion is the version of the commands and rows.
-const FormatVersion = 1
+// FormatVersion is the version of the commands and rows. Those of version 1 are valid in version 2.
+const FormatVersion = 2
 
 // table is the first byte of a key.
 type table byte

@@ -88,7 +88,10 @@ func SummarizeAccount(reader shard.Reader, user string) (*korvelv1.AccountSummar
 	if err := checkAccountExists(account, user); err != nil {
 		return nil, err
 	}
-	summary := &korvelv1.AccountSummary{User: user, Deactivated: account.Deactivated, GroupCount: CountAll(account.Leaves), Devices: ListDevices(reader, user)}
+	summary := &korvelv1.AccountSummary{
+		User: user, Organization: GetOrganization(account), Deactivated: account.Deactivated,
+		GroupCount: CountAll(account.Leaves), Devices: ListDevices(reader, user),
+	}
 	for _, device := range summary.Devices {
 		if device.KeyPackage = nil; device.State != korvelv1.Device_REVOKED {
 			continue

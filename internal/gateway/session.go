@@ -28,6 +28,8 @@ type session struct {
 	key        sessionKey
 	user       string
 	deviceKey  []byte
+	// organization is that of the account. It is valid once isActive is true.
+	organization string
 	// notificationsOnly is AuthenticateRequest.notifications_only.
 	notificationsOnly bool
 
@@ -75,6 +77,7 @@ func (s *session) open(finish func(*korvelv1.AuthenticateResponse, error)) {
 				return
 			}
 			s.observeRevocations(state.RevocationCount, true)
+			s.organization = state.Organization
 			response := &korvelv1.AuthenticateResponse{State: state.State, RevocationCount: state.RevocationCount}
 			if s.isActive.Store(state.State == korvelv1.Device_ACTIVE); !s.isActive.Load() {
 				s.registerAsInactive()

@@ -204,5 +204,12 @@ func (c *Cluster) ProfilePath() string { return deployment.Directory(c.Directory
 
 // SignIn returns a function that issues ID tokens of user without a network call.
 func (c *Cluster) SignIn(user string) func(ctx context.Context, nonce string) (string, error) {
-	return func(_ context.Context, nonce string) (string, error) { return c.issuer.IssueToken(user, nonce) }
+	return c.BuildSignIn("", user)
+}
+
+// BuildSignIn is SignIn for a user who enrols in organization.
+func (c *Cluster) BuildSignIn(organization, user string) func(ctx context.Context, nonce string) (string, error) {
+	return func(_ context.Context, nonce string) (string, error) {
+		return c.issuer.IssueOrganizationToken(organization, user, nonce)
+	}
 }

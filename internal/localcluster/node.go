@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // Node is one node of a Cluster, whether or not its process is running. It is safe for concurrent use.
@@ -94,6 +95,7 @@ func (n *Node) buildConfig() (*node.Config, error) {
 		Zone: n.Zone, Listen: n.listen,
 		SignIn: node.SignInConfig{
 			IssuerURL: c.IssuerURL(), ClientID: signin.DevelopmentClientID,
+			OrganizationClaim: signin.DevelopmentOrganizationClaim, Organization: korvelv1.DefaultOrganization,
 			AdministratorValue: signin.DevelopmentAdministratorGroup, AllowDevelopmentIssuer: true,
 		},
 	}

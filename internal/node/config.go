@@ -62,6 +62,8 @@ type SignInConfig struct {
 	ClientID               string   `toml:"client_id"`
 	ClientSecret           string   `toml:"client_secret,omitempty"`
 	UserClaim              string   `toml:"user_claim,omitempty"`
+	Organization           string   `toml:"organization,omitempty"`
+	OrganizationClaim      string   `toml:"organization_claim,omitempty"`
 	RequiredACR            []string `toml:"required_acr,omitempty"`
 	MaxAge                 Duration `toml:"max_age,omitempty"`
 	AdministratorClaim     string   `toml:"administrator_claim,omitempty"`

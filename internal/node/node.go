@@ -115,6 +115,7 @@ func (n *node) reloadSecrets() {
 func (c SignInConfig) buildVerifierConfig() signin.Config {
 	return signin.Config{
 		IssuerURL: c.IssuerURL, ClientID: c.ClientID, UserClaim: c.UserClaim, RequiredACR: c.RequiredACR, MaxAge: c.MaxAge.Duration,
+		Organization: c.Organization, OrganizationClaim: c.OrganizationClaim,
 		AdministratorClaim: c.AdministratorClaim, AdministratorValue: c.AdministratorValue, AllowDevelopmentIssuer: c.AllowDevelopmentIssuer,
 	}
 }

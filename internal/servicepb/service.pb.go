@@ -1106,7 +1106,9 @@ type DeviceState struct {
 	State           v1.Device_State `protobuf:"varint,2,opt,name=state,proto3,enum=korvel.v1.Device_State" json:"state,omitempty"`
 	RevocationCount uint64          `protobuf:"varint,3,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	// The shard's lease cursor at the time of the read.
-	Cursor        uint64 `protobuf:"varint,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor uint64 `protobuf:"varint,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Set for an active device.
+	Organization  string `protobuf:"bytes,10,opt,name=organization,proto3" json:"organization,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1167,6 +1169,13 @@ func (x *DeviceState) GetCursor() uint64 {
 		return x.Cursor
 	}
 	return 0
+}
+
+func (x *DeviceState) GetOrganization() string {
+	if x != nil {
+		return x.Organization
+	}
+	return ""
 }
 
 // HeadsRequest holds topics of one shard. A gateway sends millions after another has failed, so groups
@@ -1882,12 +1891,14 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x127\n" +
 	"\arevoked\x18\x02 \x03(\v2\x1d.korvel.service.RevokedDeviceR\arevoked\x12\x17\n" +
 	"\aterm_ms\x18\x03 \x01(\rR\x06termMs\x12%\n" +
-	"\x0ereset_sessions\x18\x04 \x01(\bR\rresetSessions\"\xa7\x01\n" +
+	"\x0ereset_sessions\x18\x04 \x01(\bR\rresetSessions\"\xcb\x01\n" +
 	"\vDeviceState\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\"\x8d\x01\n" +
+	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\x12\"\n" +
+	"\forganization\x18\n" +
+	" \x01(\tR\forganization\"\x8d\x01\n" +
 	"\fHeadsRequest\x12\x14\n" +
 	"\x05users\x18\x01 \x03(\tR\x05users\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x01(\fR\bgroupIds\x12'\n" +

@@ -27,6 +27,8 @@ const (
 	DevelopmentAdministrator = "admin"
 	// DevelopmentAdministratorGroup is the value of that user's groups claim.
 	DevelopmentAdministratorGroup = "korvel-administrators"
+	// DevelopmentOrganizationClaim is the claim that IssueOrganizationToken adds.
+	DevelopmentOrganizationClaim = "organization"
 
 	// developmentClaim marks development tokens, so that a Verifier refuses them by default.
 	developmentClaim         = "korvel_development"
@@ -89,10 +91,18 @@ func (i *DevelopmentIssuer) Close() error {
 
 // IssueToken returns an ID token for user with the given nonce.
 func (i *DevelopmentIssuer) IssueToken(user, nonce string) (string, error) {
+	return i.IssueOrganizationToken("", user, nonce)
+}
+
+// IssueOrganizationToken is IssueToken with DevelopmentOrganizationClaim, unless organization is empty.
+func (i *DevelopmentIssuer) IssueOrganizationToken(organization, user, nonce string) (string, error) {
 	now := time.Now()
 	claims := map[string]any{
 		"iss": i.url, "aud": DevelopmentClientID, "sub": user, "nonce": nonce, developmentClaim: true,
 		"iat": now.Unix(), "auth_time": now.Unix(), "exp": now.Add(developmentTokenLifetime).Unix(),
+	}
+	if organization != "" {
+		claims[DevelopmentOrganizationClaim] = organization
 	}
 	if user == DevelopmentAdministrator {
 		claims["groups"] = []string{DevelopmentAdministratorGroup}
@@ -125,7 +135,8 @@ var signInPage = template.Must(template.New("").Parse(`<!doctype html>
 <body style="font: 16px system-ui; max-width: 30rem; margin: 4rem auto">
 <h1>Development sign-in</h1>
 <p>This issuer checks no password. The user <code>` + DevelopmentAdministrator + `</code> is an administrator.</p>
-<form method="post"><label>User <input name="user" value="{{.}}" required autofocus></label> <button>Sign in</button></form>`))
+<form method="post"><label>User <input name="user" value="{{.}}" required autofocus></label>
+<label>Organization <input name="organization" placeholder="optional"></label> <button>Sign in</button></form>`))
 
 func (i *DevelopmentIssuer) issueCode(w http.ResponseWriter, r *http.Request) {
 	redirect, err := url.Parse(r.FormValue("redirect_uri"))
@@ -139,19 +150,19 @@ func (i *DevelopmentIssuer) issueCode(w http.ResponseWriter, r *http.Request) {
 	http.Redirect(w, r, redirect.String(), http.StatusSeeOther)
 }
 
-// serveToken redeems an authorization code. With any other grant type, it takes the user and the
-// nonce from the request.
+// serveToken redeems an authorization code. With any other grant type, it takes the user, the
+// organization and the nonce from the request.
 func (i *DevelopmentIssuer) serveToken(w http.ResponseWriter, r *http.Request) {
-	user, nonce := r.FormValue("user"), r.FormValue("nonce")
+	getParameter := r.FormValue
 	if r.FormValue("grant_type") == "authorization_code" {
 		parameters, _ := i.codes.Peek(r.FormValue("code"))
 		if !i.codes.Remove(r.FormValue("code")) || parameters.Get("code_challenge") != oauth2.S256ChallengeFromVerifier(r.FormValue("code_verifier")) {
 			http.Error(w, "unknown code or wrong code_verifier", http.StatusBadRequest)
 			return
 		}
-		user, nonce = parameters.Get("user"), parameters.Get("nonce")
+		getParameter = parameters.Get
 	}
-	token, err := i.IssueToken(user, nonce)
+	token, err := i.IssueOrganizationToken(getParameter("organization"), getParameter("user"), getParameter("nonce"))
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
@@ -39,6 +41,9 @@ type Config struct {
 	ClientID  string
 	// UserClaim is the claim that holds the user name. The default is "sub".
 	UserClaim string
+	// OrganizationClaim is the claim that holds the user's organization, and Organization is that of a
+	// token without the claim. If both are empty, all users belong to korvelv1.DefaultOrganization.
+	OrganizationClaim, Organization string
 	// RequiredACR lists the accepted values of the acr claim. Empty accepts any.
 	RequiredACR []string
 	// MaxAge bounds the age of auth_time in VerifyToken. The default is 5 minutes.
@@ -57,6 +62,8 @@ type Config struct {
 type Identity struct {
 	User  string
 	Nonce string
+	// Organization is empty if neither the token nor Config.Organization names one.
+	Organization string
 }
 
 // Verifier verifies the ID tokens of one provider and follows its key rotations. It is safe for
@@ -78,6 +85,9 @@ func NewVerifier(config Config) (*Verifier, error) {
 		return nil, errors.New("OIDC client ID is empty")
 	}
 	config.UserClaim = cmp.Or(config.UserClaim, "sub")
+	if config.OrganizationClaim == "" {
+		config.Organization = cmp.Or(config.Organization, korvelv1.DefaultOrganization)
+	}
 	config.AdministratorClaim = cmp.Or(config.AdministratorClaim, "groups")
 	config.MaxAge = cmp.Or(config.MaxAge, defaultMaxAge)
 	config.HTTPClient = cmp.Or(config.HTTPClient, &http.Client{Timeout: providerTimeout})
@@ -163,7 +173,17 @@ func (v *Verifier) verifyClaims(ctx context.Context, rawToken string) (*Identity
 	case len(v.config.RequiredACR) > 0 && !slices.Contains(v.config.RequiredACR, acr):
 		err = fmt.Errorf("claim acr is %q, expected one of %q", acr, v.config.RequiredACR)
 	default:
-		return &Identity{User: user, Nonce: token.Nonce}, claims, nil
+		return &Identity{User: user, Nonce: token.Nonce, Organization: v.readOrganization(claims)}, claims, nil
 	}
 	return nil, nil, fmt.Errorf("%w: %w", ErrInvalidToken, err)
+}
+
+// readOrganization returns the empty string for a claim that is present but is not a string.
+func (v *Verifier) readOrganization(claims map[string]any) string {
+	value := claims[v.config.OrganizationClaim]
+	if value == nil || v.config.OrganizationClaim == "" {
+		return v.config.Organization
+	}
+	organization, _ := value.(string)
+	return organization
 }

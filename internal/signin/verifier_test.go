@@ -91,3 +91,25 @@ func TestPlainHTTPNeedsLoopbackIssuer(t *testing.T) {
 		}
 	}
 }
+
+func TestOrganizationComesFromClaimOrIssuer(t *testing.T) {
+	issuer := startTestIssuer(t)
+	for _, test := range []struct{ claimName, issuerOrganization, claimValue, expected string }{
+		{"", "", "acme", "default"},
+		{"", "globex", "acme", "globex"},
+		{DevelopmentOrganizationClaim, "globex", "acme", "acme"},
+		{DevelopmentOrganizationClaim, "globex", "", "globex"},
+		{DevelopmentOrganizationClaim, "", "", ""},
+	} {
+		token, err := issuer.IssueOrganizationToken(test.claimValue, "kofi", "nonce")
+		requireError(t, err, nil)
+		identity, err := newTestVerifier(t, Config{
+			IssuerURL: issuer.URL(), ClientID: DevelopmentClientID, AllowDevelopmentIssuer: true,
+			OrganizationClaim: test.claimName, Organization: test.issuerOrganization,
+		}).VerifyToken(t.Context(), token)
+		requireError(t, err, nil)
+		if identity.Organization != test.expected {
+			t.Errorf("organization is %q in case %+v", identity.Organization, test)
+		}
+	}
+}

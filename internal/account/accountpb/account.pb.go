@@ -106,6 +106,8 @@ type Account struct {
 	Deactivated   bool     `protobuf:"varint,4,opt,name=deactivated,proto3" json:"deactivated,omitempty"`
 	ActiveKeys    [][]byte `protobuf:"bytes,5,rep,name=active_keys,json=activeKeys,proto3" json:"active_keys,omitempty"`
 	LinkingKeys   [][]byte `protobuf:"bytes,6,rep,name=linking_keys,json=linkingKeys,proto3" json:"linking_keys,omitempty"`
+	// Set at enrolment and never changed. Empty in a version 1 account: read it with GetOrganization of package account.
+	Organization string `protobuf:"bytes,40,opt,name=organization,proto3" json:"organization,omitempty"`
 	// The log holds the records in (trimmed_sequence, head_sequence].
 	HeadSequence    uint64 `protobuf:"varint,7,opt,name=head_sequence,json=headSequence,proto3" json:"head_sequence,omitempty"`
 	TrimmedSequence uint64 `protobuf:"varint,8,opt,name=trimmed_sequence,json=trimmedSequence,proto3" json:"trimmed_sequence,omitempty"`
@@ -207,6 +209,13 @@ func (x *Account) GetLinkingKeys() [][]byte {
 		return x.LinkingKeys
 	}
 	return nil
+}
+
+func (x *Account) GetOrganization() string {
+	if x != nil {
+		return x.Organization
+	}
+	return ""
 }
 
 func (x *Account) GetHeadSequence() uint64 {
@@ -1333,8 +1342,10 @@ type Enrol struct {
 	DeviceName            string                 `protobuf:"bytes,2,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
 	Recover               bool                   `protobuf:"varint,3,opt,name=recover,proto3" json:"recover,omitempty"`
 	Creation              *InnerTransition       `protobuf:"bytes,4,opt,name=creation,proto3" json:"creation,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Ignored if the account exists.
+	Organization  string `protobuf:"bytes,5,opt,name=organization,proto3" json:"organization,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Enrol) Reset() {
@@ -1393,6 +1404,13 @@ func (x *Enrol) GetCreation() *InnerTransition {
 		return x.Creation
 	}
 	return nil
+}
+
+func (x *Enrol) GetOrganization() string {
+	if x != nil {
+		return x.Organization
+	}
+	return ""
 }
 
 type RequestLink struct {
@@ -1976,7 +1994,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\flease_cursor\x18\x02 \x01(\x04R\vleaseCursor\x12)\n" +
 	"\x10confirmed_cursor\x18\x03 \x01(\x04R\x0fconfirmedCursor\x12\x1f\n" +
 	"\vaudit_count\x18\x04 \x01(\x04R\n" +
-	"auditCount\"\x9d\b\n" +
+	"auditCount\"\xc1\b\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
 	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12%\n" +
@@ -1984,7 +2002,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vdeactivated\x18\x04 \x01(\bR\vdeactivated\x12\x1f\n" +
 	"\vactive_keys\x18\x05 \x03(\fR\n" +
 	"activeKeys\x12!\n" +
-	"\flinking_keys\x18\x06 \x03(\fR\vlinkingKeys\x12#\n" +
+	"\flinking_keys\x18\x06 \x03(\fR\vlinkingKeys\x12\"\n" +
+	"\forganization\x18( \x01(\tR\forganization\x12#\n" +
 	"\rhead_sequence\x18\a \x01(\x04R\fheadSequence\x12)\n" +
 	"\x10trimmed_sequence\x18\b \x01(\x04R\x0ftrimmedSequence\x12\x1b\n" +
 	"\tlog_bytes\x18\t \x01(\x04R\blogBytes\x12)\n" +
@@ -2089,13 +2108,14 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x05group\x18\x06 \x01(\v2\x1a.korvel.account.InnerGroupR\x05group\x12\x1b\n" +
 	"\tleaf_keys\x18\a \x03(\fR\bleafKeys\x12\x1b\n" +
 	"\tadded_key\x18\b \x01(\fR\baddedKey\x12.\n" +
-	"\x04link\x18\t \x01(\v2\x1a.korvel.v1.GetLinkResponseR\x04link\"\xb8\x01\n" +
+	"\x04link\x18\t \x01(\v2\x1a.korvel.v1.GetLinkResponseR\x04link\"\xdc\x01\n" +
 	"\x05Enrol\x127\n" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12\x1f\n" +
 	"\vdevice_name\x18\x02 \x01(\tR\n" +
 	"deviceName\x12\x18\n" +
 	"\arecover\x18\x03 \x01(\bR\arecover\x12;\n" +
-	"\bcreation\x18\x04 \x01(\v2\x1f.korvel.account.InnerTransitionR\bcreation\"\x88\x01\n" +
+	"\bcreation\x18\x04 \x01(\v2\x1f.korvel.account.InnerTransitionR\bcreation\x12\"\n" +
+	"\forganization\x18\x05 \x01(\tR\forganization\"\x88\x01\n" +
 	"\vRequestLink\x127\n" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12\x1f\n" +
 	"\vdevice_name\x18\x02 \x01(\tR\n" +

@@ -14,19 +14,21 @@ import (
 
 // verifySignIn checks that the token is the caller's and binds action, deviceKey and the
 // revocation count, which Apply compares with the account's.
-func (c deviceCall) verifySignIn(signIn *korvelv1.SignIn, action korvelv1.SignIn_Action, deviceKey []byte) error {
+func (c deviceCall) verifySignIn(signIn *korvelv1.SignIn, action korvelv1.SignIn_Action, deviceKey []byte) (*signin.Identity, error) {
 	identity, err := c.config.SignIn.VerifyToken(c.ctx, signIn.GetIdToken())
 	switch {
 	case errors.Is(err, signin.ErrProviderUnavailable):
-		return &korvelv1.Error{Code: korvelv1.Error_UNAVAILABLE, Message: err.Error(), RetryAfterMs: 1000}
+		return nil, &korvelv1.Error{Code: korvelv1.Error_UNAVAILABLE, Message: err.Error(), RetryAfterMs: 1000}
 	case err != nil:
-		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "sign_in: %v", err)
+		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "sign_in: %v", err)
 	case identity.User != c.caller.User:
-		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "sign_in has the token of user %q, expected %q", identity.User, c.caller.User)
+		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
+			"sign_in has the token of user %q, expected %q", identity.User, c.caller.User)
 	case identity.Nonce != korvelv1.ComputeSignInNonce(action, deviceKey, signIn.GetRevocationCount(), signIn.GetSalt()):
-		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "sign_in has a token whose nonce does not bind action %s on device %x", action, deviceKey)
+		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
+			"sign_in has a token whose nonce does not bind action %s on device %x", action, deviceKey)
 	}
-	return nil
+	return identity, nil
 }
 
 func (c deviceCall) readInnerSnapshot() (*account.InnerSnapshot, error) {
@@ -61,22 +63,27 @@ func (c deviceCall) enrolDevice(request *korvelv1.EnrolRequest) (*korvelv1.Respo
 	if request.Recover {
 		action = korvelv1.SignIn_RECOVER
 	}
-	if err := c.verifySignIn(request.SignIn, action, c.caller.DeviceKey); err != nil {
+	identity, err := c.verifySignIn(request.SignIn, action, c.caller.DeviceKey)
+	if err != nil {
 		return nil, err
 	}
 	snapshot, err := c.readInnerSnapshot()
 	if err != nil {
 		return nil, err
 	}
+	if err := snapshot.CheckOrganization(identity.Organization); err != nil {
+		return nil, err
+	}
 	command, err := c.admitter.AdmitEnrol(snapshot, request)
 	if err != nil {
 		return nil, err
 	}
+	command.Organization = identity.Organization
 	return c.appendRecord(&accountpb.Command{Body: &accountpb.Command_Enrol{Enrol: command}})
 }
 
 func (c deviceCall) requestLink(request *korvelv1.RequestLinkRequest) (*korvelv1.Response, error) {
-	if err := c.verifySignIn(request.SignIn, korvelv1.SignIn_LINK, c.caller.DeviceKey); err != nil {
+	if _, err := c.verifySignIn(request.SignIn, korvelv1.SignIn_LINK, c.caller.DeviceKey); err != nil {
 		return nil, err
 	}
 	command, err := account.AdmitLinkRequest(c.caller.DeviceKey, request)
@@ -114,7 +121,7 @@ func (c deviceCall) revokeDevice(request *korvelv1.RevokeRequest) (*korvelv1.Res
 		return nil, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "device_key: %v", err)
 	}
 	if account.NeedsSignIn(c.caller, request.DeviceKey) {
-		if err := c.verifySignIn(request.SignIn, korvelv1.SignIn_REVOKE, request.DeviceKey); err != nil {
+		if _, err := c.verifySignIn(request.SignIn, korvelv1.SignIn_REVOKE, request.DeviceKey); err != nil {
 			return nil, err
 		}
 	}

@@ -19,7 +19,7 @@ import (
 	"korvel.example/korvel/virtualclient"
 )
 
-const testUser = "kofi"
+const testUser, testOrganization = "kofi", "acme"
 
 var accountShard, groupShard = shard.NewID(shard.KindAccount, 0), shard.NewID(shard.KindGroup, 0)
 
@@ -29,6 +29,7 @@ type fixture struct {
 	cluster       *shardtest.Cluster
 	metrics       *Metrics
 	laptop, phone *testDevice
+	verifier      plainTokenVerifier
 
 	updates   recorder[*korvelv1.AccountUpdate]
 	evictions recorder[*servicepb.EvictRequest]
@@ -68,10 +69,10 @@ func requireEqual[T comparable](tb testing.TB, name string, actual, expected T) 
 
 func runWithFixture(t *testing.T, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{T: t, metrics: NewMetrics()}
+		f := &fixture{T: t, metrics: NewMetrics(), verifier: plainTokenVerifier{testOrganization}}
 		issuer := mustSucceed(credential.NewIssuer(newTestDevice().privateKey))
 		factory := NewFactory(Config{
-			Issuer: issuer, KeySet: mustSucceed(credential.NewKeySet(issuer.PublicKey())), SignIn: plainTokenVerifier{}, Metrics: f.metrics,
+			Issuer: issuer, KeySet: mustSucceed(credential.NewKeySet(issuer.PublicKey())), SignIn: &f.verifier, Metrics: f.metrics,
 			PublishUpdate: func(_ shard.ID, _ string, update *korvelv1.AccountUpdate) { f.updates.recordValue(update) },
 		})
 		f.cluster = shardtest.NewCluster(t, shard.Layout{AccountShardCount: 1, GroupShardCount: 1}, map[shard.Kind]shard.ServiceFactory{
@@ -92,14 +93,14 @@ func advanceClock(duration time.Duration) {
 }
 
 // plainTokenVerifier accepts tokens of the form "USER NONCE".
-type plainTokenVerifier struct{}
+type plainTokenVerifier struct{ organization string }
 
-func (plainTokenVerifier) VerifyToken(_ context.Context, token string) (*signin.Identity, error) {
+func (v *plainTokenVerifier) VerifyToken(_ context.Context, token string) (*signin.Identity, error) {
 	user, nonce, found := strings.Cut(token, " ")
 	if !found {
 		return nil, signin.ErrInvalidToken
 	}
-	return &signin.Identity{User: user, Nonce: nonce}, nil
+	return &signin.Identity{User: user, Nonce: nonce, Organization: v.organization}, nil
 }
 
 // groupStub reports every attempt as barred and records evictions. It applies no command.
@@ -142,8 +143,7 @@ func newTestDevice() *testDevice {
 // callService sends request and requires its error code, which is zero for success.
 func (f *fixture) callService(device *testDevice, request *korvelv1.Request, expected korvelv1.Error_Code) *korvelv1.Response {
 	f.Helper()
-	input := &servicepb.DeviceRequest{Caller: &servicepb.Caller{User: testUser, DeviceKey: device.key}, Request: request}
-	response := mustSucceed(servicepb.ServeDevice.Call(f.Context(), f.cluster.Router(1), accountShard, input))
+	response := f.callAsUser(testUser, device, request)
 	if response.GetError().GetCode() != expected {
 		f.Fatalf("%T returned error %v, expected code %s", request.Body, response.GetError(), expected)
 	}

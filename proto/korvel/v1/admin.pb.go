@@ -249,6 +249,7 @@ type AccountSummary struct {
 	GroupCount    uint32                 `protobuf:"varint,3,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
 	Devices       []*Device              `protobuf:"bytes,4,rep,name=devices,proto3" json:"devices,omitempty"`
 	Revocations   []*RevocationStatus    `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Organization  string                 `protobuf:"bytes,6,opt,name=organization,proto3" json:"organization,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +317,13 @@ func (x *AccountSummary) GetRevocations() []*RevocationStatus {
 		return x.Revocations
 	}
 	return nil
+}
+
+func (x *AccountSummary) GetOrganization() string {
+	if x != nil {
+		return x.Organization
+	}
+	return ""
 }
 
 type RevokeDeviceRequest struct {
@@ -954,14 +962,15 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\x11FindUsersResponse\x12\x14\n" +
 	"\x05users\x18\x01 \x03(\tR\x05users\"'\n" +
 	"\x11GetAccountRequest\x12\x12\n" +
-	"\x04user\x18\x01 \x01(\tR\x04user\"\xd3\x01\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\"\xf7\x01\n" +
 	"\x0eAccountSummary\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12 \n" +
 	"\vdeactivated\x18\x02 \x01(\bR\vdeactivated\x12\x1f\n" +
 	"\vgroup_count\x18\x03 \x01(\rR\n" +
 	"groupCount\x12+\n" +
 	"\adevices\x18\x04 \x03(\v2\x11.korvel.v1.DeviceR\adevices\x12=\n" +
-	"\vrevocations\x18\x05 \x03(\v2\x1b.korvel.v1.RevocationStatusR\vrevocations\"H\n" +
+	"\vrevocations\x18\x05 \x03(\v2\x1b.korvel.v1.RevocationStatusR\vrevocations\x12\"\n" +
+	"\forganization\x18\x06 \x01(\tR\forganization\"H\n" +
 	"\x13RevokeDeviceRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +

@@ -8,6 +8,9 @@ import (
 	"encoding/binary"
 )
 
+// DefaultOrganization holds the accounts of a cluster that configures no other organization.
+const DefaultOrganization = "default"
+
 // BuildAuthenticationMessage returns the bytes that a device key signs to open a session of user on
 // the connection that sent challenge.
 func BuildAuthenticationMessage(challenge []byte, user string) []byte {
