@@ -61,7 +61,8 @@ func TestStartRejectsInvalidConfig(t *testing.T) {
 		"shard counts":            func(c *Config) { c.Layout.GroupShardCount = -1 },
 		"of node 1, expected":     func(c *Config) { c.NodeID = 2 },
 		"the cluster has layout":  func(c *Config) { c.Layout.GroupShardCount = 5 },
-		"format version and node ID are unknown": func(c *Config) {
+		"a replica of node 1, expected node 2": func(c *Config) {
+			c.NodeID = 2
 			truncated, err := c.DataFS.Create(c.DataDirectory+"/format.json", vfs.WriteCategoryUnspecified)
 			requireNoError(t, err)
 			requireNoError(t, truncated.Close())

@@ -109,13 +109,24 @@ func (n *Node) getTopologyPath() string {
 
 func (n *Node) loadTopology() error {
 	topology := &Topology{}
-	if found, err := durable.ReadJSON(n.config.DataFS, n.getTopologyPath(), topology); !found {
-		if err != nil {
-			n.config.Logger.Warn("fetching the topology again, because the stored copy is unreadable", "error", err)
-		}
-		return nil
+	if found, err := n.host.ReadMetadata(topologyFileName, topology); !found {
+		return err
 	}
 	return n.adoptTopology(topology)
+}
+
+// repairTopologyFile stores the topology again if its file is missing or damaged.
+func (n *Node) repairTopologyFile(host *rafthost.Host) error {
+	n.topologyMutex.Lock()
+	defer n.topologyMutex.Unlock()
+	current := n.topology.Load()
+	if current == nil {
+		return nil
+	}
+	if found, err := host.ReadMetadata(topologyFileName, &Topology{}); found || err != nil {
+		return err
+	}
+	return durable.WriteJSON(n.config.DataFS, n.getTopologyPath(), current)
 }
 
 // adoptTopology stores and publishes topology if it is newer than the current one.

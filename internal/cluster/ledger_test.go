@@ -24,6 +24,9 @@ const (
 	ledgerRefuse
 )
 
+// ledgerValuePrefix starts the request ID of a payload that is stored whole and gets no sequence number.
+const ledgerValuePrefix = 'v'
+
 var ledgerCountKey = []byte("count")
 
 // ledgerService gives each request ID the next sequence number of its shard.
@@ -46,6 +49,10 @@ func decodeSequence(encoded []byte) uint64 {
 }
 
 func (s *ledgerService) Apply(store shard.Store, command []byte) any {
+	if command[0] == ledgerValuePrefix {
+		store.Set(command[:8], command)
+		return nil
+	}
 	if sequence, found := store.Get(command[:8]); found {
 		return sequence
 	}

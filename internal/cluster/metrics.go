@@ -25,11 +25,10 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	if n.host == nil {
 		return
 	}
-	host, diskFull := n.host.GetStatistics(), 0.0
-	if host.IsDiskFull {
-		diskFull = 1
-	}
-	emit("shard_disk_full", "1 if free disk space is below the minimum.", diskFull)
+	host, toGauge := n.host.GetStatistics(), map[bool]float64{true: 1}
+	emit("shard_disk_full", "1 if free disk space is below the minimum.", toGauge[host.IsDiskFull])
+	emit("store_damaged", "1 if a file is damaged and the node is waiting to stop.", toGauge[host.IsDamaged])
+	emit("store_scrub_passes_total", "Completed verifications of all data files.", float64(host.ScrubPassCount))
 	emit("shard_replicas", "Replicas on this node.", float64(host.ReplicaCount))
 	emit("shard_leaders", "Shards that this node leads.", float64(host.LeaderCount))
 	emit("shard_leaderless_replicas", "Replicas on this node that know no leader.", float64(host.LeaderlessCount))

@@ -100,6 +100,7 @@ func (n *Node) openStorage() (err error) {
 	n.host, err = rafthost.OpenHost(rafthost.HostConfig{
 		Tuning: n.config.Tuning, Transport: n.transport, Router: n.router, Services: services, Logger: n.config.Logger,
 		DataFS: n.config.DataFS, DataDirectory: n.config.DataDirectory, RuntimeDirectory: n.config.RuntimeDirectory,
+		RepairMetadata: n.repairTopologyFile,
 	})
 	if err != nil {
 		return err

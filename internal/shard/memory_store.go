@@ -57,6 +57,9 @@ func (s *MemoryStore) Set(key, value []byte) {
 // Delete implements Store.
 func (s *MemoryStore) Delete(key []byte) { s.tree.Delete(keyValue{key: key}) }
 
+// DeleteSized implements Store.
+func (s *MemoryStore) DeleteSized(key []byte, _ int) { s.Delete(key) }
+
 // DeleteRange implements Store.
 func (s *MemoryStore) DeleteRange(start, end []byte) {
 	s.Clone().Scan(start, end, func(key, _ []byte) bool {

@@ -31,6 +31,9 @@ type Store interface {
 	Reader
 	Set(key, value []byte)
 	Delete(key []byte)
+	// DeleteSized is Delete for bulk data. The size of the deleted value lets the
+	// store free disk space promptly.
+	DeleteSized(key []byte, valueBytes int)
 	// DeleteRange deletes the keys in [start, end). A nil end means no upper
 	// bound. It slows later reads, so use Delete for a few keys.
 	DeleteRange(start, end []byte)
@@ -87,6 +90,10 @@ type Replica interface {
 	// ProposeAsync is the callback form of Propose. Commands are appended in
 	// call order. After the append, cancelling ctx has no effect.
 	ProposeAsync(ctx context.Context, command []byte, callback func(result any, err error))
+	// CheckDiskSpace returns an ErrOverloaded if the shard has only its disk
+	// reserve left. A service calls it before each command that neither serves
+	// a revocation nor frees space.
+	CheckDiskSpace() error
 	// ReadBarrier returns once a quorum has confirmed leadership after the
 	// call began and every command committed before the call is applied. A
 	// View that follows it is linearizable. Concurrent calls share a round trip.

@@ -2,9 +2,9 @@
 package durable
 
 import (
-	"encoding/json"
+	"bufio"
 	"errors"
-	"fmt"
+	"io"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,33 +56,40 @@ func CreateDirectory(fileSystem vfs.FS, directory string) error {
 	return SyncDirectory(fileSystem, parent)
 }
 
-// WriteJSON atomically replaces the file at path with the encoding of value.
-func WriteJSON(fileSystem vfs.FS, path string, value any) error {
+// WriteFile atomically replaces the file at path with what write produces, and returns its digest.
+func WriteFile(fileSystem vfs.FS, path string, write func(io.Writer) error) (Digest, error) {
 	temporary := path + ".tmp"
-	file, err := fileSystem.Create(temporary, vfs.WriteCategoryUnspecified)
+	digest, err := CreateFile(fileSystem, temporary, write)
 	if err != nil {
-		return err
+		return digest, err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(value), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := fileSystem.Rename(temporary, path); err != nil {
-		return err
-	}
-	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
+	return digest, RenameEntry(fileSystem, temporary, path)
 }
 
-// ReadJSON decodes the file at path into value. A missing file is not an error.
-func ReadJSON(fileSystem vfs.FS, path string, value any) (found bool, err error) {
-	file, err := fileSystem.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	if err == nil {
-		err = errors.Join(json.NewDecoder(file).Decode(value), file.Close())
-	}
+// CreateFile stores and syncs what write produces, and returns its digest. It removes
+// the file after a failure. The caller makes the directory entry durable.
+func CreateFile(fileSystem vfs.FS, path string, write func(io.Writer) error) (digest Digest, err error) {
+	const bufferBytes, bytesPerSync = 256 << 10, 1 << 20
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return false, fmt.Errorf("read %s: %w", path, err)
+		return digest, err
 	}
-	return true, nil
+	// Incremental syncs keep one large sync from delaying those of other files.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	buffer := bufio.NewWriterSize(io.MultiWriter(&digest, file), bufferBytes)
+	if err = write(buffer); err == nil {
+		err = errors.Join(buffer.Flush(), file.Sync())
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		_ = fileSystem.Remove(path) // err is the one to report
+	}
+	return digest, err
+}
+
+// RenameEntry renames a file or directory and makes its new name durable.
+func RenameEntry(fileSystem vfs.FS, oldPath, newPath string) error {
+	if err := fileSystem.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, fileSystem.PathDir(newPath))
 }

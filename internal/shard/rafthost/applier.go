@@ -175,6 +175,7 @@ func (r *replica) View(read func(shard.Reader) error) error {
 	}
 	reader := &pebbleReader{source: r.host.storage.db, id: r.id}
 	err := read(reader)
+	r.host.failOnDamage(reader.err)
 	return cmp.Or(reader.err, err)
 }
 
@@ -198,6 +199,7 @@ func (r *replica) readSnapshot(read func(*pebbleReader) error) error {
 	reader := &pebbleReader{source: snapshot, id: r.id}
 	err := read(reader)
 	reader.recordError(snapshot.Close())
+	r.host.failOnDamage(reader.err)
 	return r.View(func(shard.Reader) error {
 		if r.applier.restoreCount != restoreCount {
 			return shard.ErrNotLeader

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/maphash"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -31,6 +32,9 @@ type batchStore struct {
 	writes       []pendingWrite
 	writeIndexes map[uint64]int // by key hash
 	arena        []byte
+	// deletedBytes counts the committed values that DeleteSized has deleted since the last forced compaction.
+	deletedBytes        atomic.Int64
+	pendingDeletedBytes int64
 }
 
 func newBatchStore(db *pebble.DB, id shard.ID) *batchStore {
@@ -66,6 +70,11 @@ func (s *batchStore) FindLastKey(start, end []byte) []byte {
 func (s *batchStore) Set(key, value []byte) { s.bufferWrite(key, value, false) }
 
 func (s *batchStore) Delete(key []byte) { s.bufferWrite(key, nil, true) }
+
+func (s *batchStore) DeleteSized(key []byte, valueBytes int) {
+	s.pendingDeletedBytes += int64(len(key) + valueBytes)
+	s.Delete(key)
+}
 
 func (s *batchStore) DeleteRange(start, end []byte) {
 	if lower, upper := buildDataBounds(s.id, start, end); bytes.Compare(lower, upper) < 0 {
@@ -127,5 +136,7 @@ func (s *batchStore) commitWrites(state appliedState, includeIdentity bool) erro
 		s.recordError(batch.Commit(pebble.NoSync))
 	}
 	batch.Reset()
+	s.deletedBytes.Add(s.pendingDeletedBytes)
+	s.pendingDeletedBytes = 0
 	return s.err
 }

@@ -3,6 +3,7 @@ package rafthost
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,6 +16,8 @@ type leadership struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	term   uint64
+	// isUsingReserve makes CheckDiskSpace fail.
+	isUsingReserve atomic.Bool
 
 	// The event loop owns the remaining fields.
 	appended    []appendedProposals // in index order, not yet committed
@@ -24,6 +27,8 @@ type leadership struct {
 	// recentCommits holds the commit index at the last ticks, oldest first. A
 	// follower that has reached the oldest is keeping up.
 	recentCommits    [3]uint64
+	readRound        uint64 // counts the sets of unconfirmed reads
+	readIndexTick    int    // of the last ReadIndex request
 	nextCreationTick int
 	isCreating       bool
 	isScheduled      bool // listed in eventLoop.scheduled
@@ -59,6 +64,7 @@ func (r *replica) beginLeadership() {
 	for index := range current.recentCommits {
 		current.recentCommits[index] = r.commitIndex
 	}
+	r.updateReserveUse(current)
 	r.leadership.Store(current)
 	r.host.counters.leaderships.Add(1)
 	r.logger.Debug("became leader", "term", current.term)
@@ -152,7 +158,7 @@ func (r *replica) sendVoteRequest(request *raftpb.Message) {
 	case request.GetType() == raftpb.MsgVote:
 		// The term is durable first, so a candidate cannot win it twice.
 		r.deliverAfterSync([]*raftpb.Message{request})
-	case !r.host.isDiskFull.Load():
+	case !r.host.disk.isFull.Load():
 		r.sendMessage(request)
 	}
 }

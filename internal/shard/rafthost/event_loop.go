@@ -193,7 +193,7 @@ func (h *Host) isLogWriteOlderThan(tickCount int) bool {
 // canLead reports whether this node should hold or seek leadership.
 func (h *Host) canLead() bool {
 	const stalledWriteTicks = 10
-	return !h.loop.isHandingOver && !h.isLogWriteOlderThan(stalledWriteTicks) && !h.isDiskFull.Load()
+	return !h.loop.isHandingOver && !h.isLogWriteOlderThan(stalledWriteTicks) && !h.disk.isFull.Load()
 }
 
 func (h *Host) stopReplicas() {

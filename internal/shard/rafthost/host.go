@@ -34,8 +34,8 @@ type Tuning struct {
 	BlockCacheBytes int
 	// SnapshotBytesPerSecond limits the snapshots that the node sends (64 MiB/s).
 	SnapshotBytesPerSecond int
-	// MinFreeDiskBytes is the free space (512 MiB) below which the node accepts
-	// no log entries.
+	// MinFreeDiskBytes is the free space (1 GiB) that is reserved for the commands
+	// that a service proposes without calling Replica.CheckDiskSpace.
 	MinFreeDiskBytes int
 }
 
@@ -46,7 +46,7 @@ func (t *Tuning) ApplyDefaults() {
 	t.MemTableBytes = cmp.Or(t.MemTableBytes, 64<<20)
 	t.BlockCacheBytes = cmp.Or(t.BlockCacheBytes, 512<<20)
 	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 64<<20)
-	t.MinFreeDiskBytes = cmp.Or(t.MinFreeDiskBytes, 512<<20)
+	t.MinFreeDiskBytes = cmp.Or(t.MinFreeDiskBytes, 1<<30)
 }
 
 // HostConfig configures a Host.
@@ -61,7 +61,9 @@ type HostConfig struct {
 	// RuntimeDirectory holds the high-water mark of I8. It is always on the
 	// operating system's file system, and must not be restored with the data.
 	RuntimeDirectory string
-	Logger           *slog.Logger
+	// RepairMetadata, if set, checks the caller's files in DataDirectory in each pass of the scrubber.
+	RepairMetadata func(*Host) error
+	Logger         *slog.Logger
 }
 
 // The peer methods of this package. Methods from FirstClusterMethod to
@@ -87,11 +89,13 @@ type Host struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	failure    chan error
+	failMutex  sync.Mutex // serializes the writes of the corruption markers
 	events     *queue[func()]
 	// replicas is copied on write, by the event loop only.
 	replicas      atomic.Pointer[map[shard.ID]*replica]
 	proposedBytes atomic.Int64 // admitted and not yet answered
-	isDiskFull    atomic.Bool
+	disk          diskSpace
+	scrub         scrubState
 	counters      counters
 
 	snapshotSlots   chan struct{}
@@ -122,7 +126,7 @@ func openHostOnce(config HostConfig) (*Host, error) {
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.replicas.Store(&map[shard.ID]*replica{})
-	storage, recovered, err := openStorage(config, h.fail)
+	storage, recovered, err := openStorage(config, &h.disk, h.fail)
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", config.DataDirectory, err)
 	}
@@ -139,6 +143,8 @@ func openHostOnce(config HostConfig) (*Host, error) {
 	h.goroutines.Go(h.runLogReader)
 	h.goroutines.Go(h.runTruncation)
 	h.goroutines.Go(h.monitorDiskSpace)
+	h.goroutines.Go(h.reclaimDiskSpace)
+	h.goroutines.Go(h.runScrubber)
 	return h, nil
 }
 
@@ -223,6 +229,8 @@ func (h *Host) HandleRequest(id shard.ID, request shard.Request) bool {
 func (h *Host) Failed() <-chan error { return h.failure }
 
 func (h *Host) fail(err error) {
+	h.failMutex.Lock()
+	defer h.failMutex.Unlock()
 	h.config.Logger.Error("storage failed; stopping all replicas", "error", errors.Join(err, recordCorruption(h.config, err)))
 	select {
 	case h.failure <- err:

@@ -5,15 +5,14 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
-func buildPebbleOptions(config HostConfig, fail func(error)) *pebble.Options {
+func buildPebbleOptions(config HostConfig, disk *stateFS) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          bufferedFS{config.DataFS},
+		FS:                          disk,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   int64(config.BlockCacheBytes),
@@ -27,11 +26,13 @@ func buildPebbleOptions(config HostConfig, fail func(error)) *pebble.Options {
 		Logger:                      pebbleLogger{config.Logger},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) { // expected when a snapshot is installed
+				if isDamage(err) {
+					disk.reportDamage(err)
+				} else if !errors.Is(err, pebble.ErrCancelledCompaction) { // expected when a snapshot is installed
 					config.Logger.Error("a flush or compaction failed and will be retried", "error", err)
 				}
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) { disk.reportDamage(info.Details) },
 		},
 	}
 	options.Levels[0].BlockSize = 16 << 10
@@ -39,14 +40,21 @@ func buildPebbleOptions(config HostConfig, fail func(error)) *pebble.Options {
 	options.TargetFileSizes[0] = 16 << 20
 	// A flushable ingestion relies on Pebble's log for durability.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	// Compactions move references instead of message bodies. See journal/message-storage.md.
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 1000, RewriteMinimumAge: 10 * time.Minute, TargetGarbageRatio: 0.25}
-	}
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return buildSeparationPolicy(false) }
 	// Most values are ciphertext, keys and signatures.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.EnsureDefaults()
 	return options
+}
+
+// buildSeparationPolicy makes compactions move references instead of message bodies.
+// See journal/message-storage.md.
+func buildSeparationPolicy(isDiskLow bool) pebble.ValueSeparationPolicy {
+	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 1000, TargetGarbageRatio: 0.25}
+	if isDiskLow {
+		policy.TargetGarbageRatio = 0.02
+	}
+	return policy
 }
 
 type pebbleLogger struct{ logger *slog.Logger }

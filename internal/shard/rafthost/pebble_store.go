@@ -88,7 +88,7 @@ type pebbleReader struct {
 
 func (r *pebbleReader) recordError(err error) {
 	if r.err == nil && err != nil {
-		r.err = fmt.Errorf("storage of shard %s: %w", r.id, err)
+		r.err = fmt.Errorf("storage of shard %s: %w", r.id, classifyDamage(err, pebble.ErrCorruption))
 	}
 }
 

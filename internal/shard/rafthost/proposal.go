@@ -1,6 +1,7 @@
 package rafthost
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -21,12 +22,12 @@ const (
 	// proposalOverheadBytes accounts for the caller's memory behind a proposal.
 	proposalOverheadBytes = 256
 	maxQueuedReads        = 1 << 16
+	readIndexRetryTicks   = 2
 )
 
 var (
 	errLeadershipLost = fmt.Errorf("%w: leadership was lost after the command was appended", shard.ErrOutcomeUnknown)
 	errQueueFull      = fmt.Errorf("%w: the shard's queue is full", shard.ErrOverloaded)
-	errDiskFull       = fmt.Errorf("%w: the leader's disk is full", shard.ErrOverloaded)
 )
 
 type proposal struct {
@@ -78,7 +79,7 @@ func (r *replica) enqueueProposal(ctx context.Context, p proposal) error {
 		return shard.ErrNotLeader
 	case ctx.Err() != nil:
 		return fmt.Errorf("%w: %w", shard.ErrNotApplied, context.Cause(ctx))
-	case r.host.isDiskFull.Load():
+	case r.host.disk.isFull.Load():
 		return errDiskFull
 	case r.intake.proposedBytes.Load() > maxReplicaProposedBytes || r.host.proposedBytes.Load() > maxHostProposedBytes:
 		return errQueueFull
@@ -208,8 +209,28 @@ func (r *replica) requestReadIndex() {
 	leadership.unconfirmed, r.intake.reads = r.intake.reads, nil
 	r.intake.mutex.Unlock()
 	if len(leadership.unconfirmed) > 0 {
-		r.raft.ReadIndex(nil)
-		r.markDirty()
+		leadership.readRound++
+		r.sendReadIndex(leadership)
+	}
+}
+
+func (r *replica) sendReadIndex(l *leadership) {
+	l.readIndexTick = r.host.loop.tickCount
+	r.raft.ReadIndex(l.encodeReadContext())
+	r.markDirty()
+}
+
+// encodeReadContext identifies the unconfirmed reads, so that a second answer to
+// a repeated request cannot confirm reads that began after it.
+func (l *leadership) encodeReadContext() []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(nil, l.term), l.readRound)
+}
+
+// retryReadIndex repeats an unanswered request. Raft checks a request's quorum only when a
+// heartbeat response arrives, and none does after the leader has become the only member.
+func (r *replica) retryReadIndex(l *leadership) {
+	if len(l.unconfirmed) > 0 && r.host.loop.tickCount-l.readIndexTick >= readIndexRetryTicks && r.isCurrentLeader(l.term) {
+		r.sendReadIndex(l)
 	}
 }
 
@@ -218,8 +239,11 @@ func (r *replica) advanceReads(states []raft.ReadState) {
 	if leadership == nil {
 		return
 	}
-	if len(states) > 0 { // at most one request is in flight
-		leadership.confirmed = append(leadership.confirmed, confirmedReads{states[0].Index, leadership.unconfirmed})
+	for _, state := range states {
+		if len(leadership.unconfirmed) == 0 || !bytes.Equal(state.RequestCtx, leadership.encodeReadContext()) {
+			continue
+		}
+		leadership.confirmed = append(leadership.confirmed, confirmedReads{state.Index, leadership.unconfirmed})
 		leadership.unconfirmed = nil
 		r.scheduleReads()
 	}

@@ -33,6 +33,7 @@ type follower struct {
 	silentTickCount   int
 	caughtUpTickCount int
 	nextTransferTick  int
+	impairments       impairments
 	isMissing         bool // its node no longer has the replica
 }
 
@@ -75,7 +76,8 @@ func (r *replica) reconcile(l *leadership) {
 	switch {
 	case r.raft.BasicStatus().LeadTransferee != raft.None:
 	case !r.host.canLead():
-		r.abdicateLeadership(l)
+		r.transferToBestVoter(l)
+	case r.transferIfImpaired(l):
 	case len(targets) > 0 && !r.changeMembership(l, targets):
 		r.rebalanceLeadership(l, targets[0])
 	}
@@ -104,7 +106,7 @@ func (r *replica) changeMembership(l *leadership, targets []shard.NodeID) bool {
 		return false
 	}
 	if surplus[0] == r.host.nodeID {
-		r.abdicateLeadership(l)
+		r.transferToBestVoter(l)
 		return true
 	}
 	return r.removeMember(l, r.membership.Voters[slices.Index(voterNodes, surplus[0])])
@@ -184,19 +186,32 @@ func (h *Host) createEmptyReplica(id shard.ID, committed Membership) (ReplicaID,
 
 func (r *replica) rebalanceLeadership(l *leadership, preferred shard.NodeID) {
 	index := slices.Index(ListNodes(r.membership.Voters), preferred)
-	if preferred != r.host.nodeID && index >= 0 && l.getFollower(r.membership.Voters[index]).caughtUpTickCount >= stableTicks {
+	if preferred == r.host.nodeID || index < 0 {
+		return
+	}
+	f := l.getFollower(r.membership.Voters[index])
+	if f.caughtUpTickCount >= stableTicks && f.impairments.isWithin(r.getImpairments()) {
 		r.transferLeadership(l, r.membership.Voters[index])
 	}
 }
 
-// abdicateLeadership transfers to a voter that is keeping up, chosen at random
-// so that one node's shards spread out.
-func (r *replica) abdicateLeadership(l *leadership) {
+// transferToAnyVoter reports whether it started a transfer to an eligible voter that is
+// keeping up. It chooses at random, so that one node's shards spread out.
+func (r *replica) transferToAnyVoter(l *leadership, isEligible func(*follower) bool) bool {
 	for _, index := range rand.Perm(len(r.membership.Voters)) {
 		voter := r.membership.Voters[index]
-		if voter != r.record.ID && l.getFollower(voter).caughtUpTickCount > 0 && r.transferLeadership(l, voter) {
-			return
+		f := l.getFollower(voter)
+		if voter != r.record.ID && f.caughtUpTickCount > 0 && isEligible(f) && r.transferLeadership(l, voter) {
+			return true
 		}
+	}
+	return false
+}
+
+// transferToBestVoter prefers a voter without impairments.
+func (r *replica) transferToBestVoter(l *leadership) {
+	if !r.transferToAnyVoter(l, func(f *follower) bool { return f.impairments == 0 }) {
+		r.transferToAnyVoter(l, func(*follower) bool { return true })
 	}
 }
 
@@ -224,7 +239,7 @@ func (h *Host) HandOverLeadership(ctx context.Context) {
 				continue
 			}
 			if err = errPending; r.raft.BasicStatus().LeadTransferee == raft.None {
-				r.abdicateLeadership(l)
+				r.transferToBestVoter(l)
 			}
 		}
 		return err

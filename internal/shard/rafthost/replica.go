@@ -188,6 +188,8 @@ func (r *replica) tick() {
 	r.campaignAtStart()
 	if leadership := r.leadership.Load(); leadership != nil {
 		r.lastContactTick = r.host.loop.tickCount
+		r.updateReserveUse(leadership)
+		r.retryReadIndex(leadership)
 		r.reconcile(leadership)
 		r.scheduleRound() // they are held during a transfer, which may have timed out
 	}
@@ -213,8 +215,7 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 		isAccepted = r.host.canLead()
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if leadership := r.leadership.Load(); leadership != nil {
-			f := leadership.getFollower(ReplicaID(message.GetFrom()))
-			f.silentTickCount, f.isMissing = 0, false
+			leadership.getFollower(ReplicaID(message.GetFrom())).observeResponse(message)
 		}
 		// Raft answers a message of an earlier term with a MsgAppResp of index 0. A leader that already
 		// has the new term would take it for the follower's last index and send a snapshot.
@@ -230,7 +231,7 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 
 func (r *replica) canStoreEntries() bool {
 	isApplierBehind := r.log.cachedBytes > maxUnappliedBytes && r.commitIndex > r.applied.Index
-	return !isApplierBehind && r.host.loop.nextWrite.batch.Len() < maxUnsyncedBytes && !r.host.isDiskFull.Load()
+	return !isApplierBehind && r.host.loop.nextWrite.batch.Len() < maxUnsyncedBytes && !r.host.disk.isFull.Load()
 }
 
 func (r *replica) processReady() {
@@ -248,6 +249,9 @@ func (r *replica) processReady() {
 				r.startSnapshotTransfer(message)
 			case raftpb.MsgVote, raftpb.MsgPreVote:
 				r.sendVoteRequest(message)
+			case raftpb.MsgHeartbeatResp:
+				r.annotateHeartbeatResponse(message)
+				r.sendMessage(message)
 			default:
 				r.sendMessage(message)
 			}

@@ -77,7 +77,7 @@ func (h *Host) routeSnapshotChunk(transferID uint64, chunk snapshotChunk) error 
 
 func (h *Host) findSnapshotRecipient(header snapshotHeader) (*replica, error) {
 	r, err := h.findReplica(header.Shard)
-	if err == nil && (r.record.ID != header.To || r.raft == nil || h.isDiskFull.Load()) {
+	if err == nil && (r.record.ID != header.To || r.raft == nil || h.disk.isFull.Load()) {
 		return nil, fmt.Errorf("replica %d cannot accept a snapshot for replica %d: %s", r.record.ID, header.To, r.explainWait())
 	}
 	return r, err

@@ -28,6 +28,7 @@ type ReplicaStatus struct {
 	// PendingMemberships are in the log but not applied.
 	PendingMemberships []Membership `json:"pending_memberships,omitempty"`
 	IsLeader           bool         `json:"is_leader"`
+	IsDamaged          bool         `json:"is_damaged,omitempty"`
 	WaitReason         string       `json:"wait_reason,omitempty"`
 }
 
@@ -92,6 +93,7 @@ func (r *replica) buildStatus() (ReplicaStatus, error) {
 	status := ReplicaStatus{
 		ID: r.record.ID, Trust: r.record.Trust, Term: r.record.Term, Tail: r.log.getTail(), Applied: r.applied,
 		VoteFloor: r.record.VoteFloor, Membership: r.membership, IsLeader: r.leadership.Load() != nil, WaitReason: r.explainWait(),
+		IsDamaged: r.host.scrub.isDamaged.Load(),
 	}
 	for _, entry := range r.log.listCachedAfter(r.applied.Index) {
 		if entry.GetType() == raftpb.EntryConfChange {
@@ -143,6 +145,8 @@ func (h *Host) ListLedShards() (map[shard.ID]LedShard, error) {
 
 type counters struct {
 	appliedCommands, refusedProposals, leaderships, installedSnapshots, logSyncs, logSyncNanoseconds, congestedTicks atomic.Uint64
+
+	scrubPasses atomic.Uint64
 }
 
 // Statistics holds a host's gauges, and its counters since it was opened.
@@ -151,6 +155,8 @@ type Statistics struct {
 	LeaderCount            int
 	LeaderlessCount        int // replicas that know no leader
 	IsDiskFull             bool
+	IsDamaged              bool
+	ScrubPassCount         uint64
 	ProposedBytes          int64
 	AppliedCommandCount    uint64
 	RefusedProposalCount   uint64
@@ -185,7 +191,8 @@ func (h *Host) GetStoreStatistics() StoreStatistics {
 func (h *Host) GetStatistics() Statistics {
 	c := &h.counters
 	statistics := Statistics{
-		IsDiskFull: h.isDiskFull.Load(), ProposedBytes: h.proposedBytes.Load(),
+		IsDiskFull: h.disk.isLow.Load(), ProposedBytes: h.proposedBytes.Load(),
+		IsDamaged: h.scrub.isDamaged.Load(), ScrubPassCount: c.scrubPasses.Load(),
 		AppliedCommandCount: c.appliedCommands.Load(), RefusedProposalCount: c.refusedProposals.Load(),
 		LeadershipCount: c.leaderships.Load(), InstalledSnapshotCount: c.installedSnapshots.Load(),
 		LogSyncCount: c.logSyncs.Load(), LogSyncDuration: time.Duration(c.logSyncNanoseconds.Load()),

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,25 +18,20 @@ import (
 
 // The entries of the data directory.
 const (
-	diskFormatVersion = 1
-	formatFileName    = "format.json"
-	lockFileName      = "lock"
-	// corruptionFileName makes the next start quarantine the state.
-	corruptionFileName = "state-corrupt.json"
+	formatFileName     = "format.json"
+	lockFileName       = "lock"
 	logDirectoryName   = "log"
 	stateDirectoryName = "state"
 	// stagingDirectoryName holds the tables of incoming snapshots.
 	stagingDirectoryName = "staging"
 )
 
-type diskFormat struct {
-	Version int          `json:"version"`
-	NodeID  shard.NodeID `json:"node_id"`
-}
-
 // storage is a node's write-ahead log, state and high-water mark.
 type storage struct {
 	config   HostConfig
+	nodeID   shard.NodeID
+	disk     *diskSpace
+	stateFS  *stateFS
 	log      *wal.Log
 	db       *pebble.DB
 	options  *pebble.Options
@@ -56,8 +49,8 @@ type recoveredReplica struct {
 
 func (c HostConfig) getPath(name string) string { return c.DataFS.PathJoin(c.DataDirectory, name) }
 
-func openStorage(config HostConfig, fail func(error)) (*storage, map[shard.ID]recoveredReplica, error) {
-	s := &storage{config: config}
+func openStorage(config HostConfig, disk *diskSpace, fail func(error)) (*storage, map[shard.ID]recoveredReplica, error) {
+	s := &storage{config: config, nodeID: config.Transport.NodeID(), disk: disk}
 	recovered, err := s.open(fail)
 	if err != nil {
 		return nil, nil, errors.Join(err, recordCorruption(config, err), s.close())
@@ -72,18 +65,22 @@ func (s *storage) open(fail func(error)) (map[shard.ID]recoveredReplica, error) 
 	if err := s.syncExistingEntries(); err != nil {
 		return nil, fmt.Errorf("sync the existing files: %w", err)
 	}
-	if err := s.openState(fail); err != nil {
-		return nil, err
-	}
 	replay, err := s.openLog()
 	if err != nil {
+		return nil, err
+	}
+	if err := s.openState(replay, fail); err != nil {
 		return nil, err
 	}
 	if s.markFile, err = openMarkFile(s.config.RuntimeDirectory, s.config.Transport.NodeID()); err != nil {
 		return nil, err
 	}
 	s.closers = append(s.closers, s.markFile)
-	return s.recoverReplicas(replay, s.markFile.assessLog(s.log))
+	diskTrust := s.markFile.assessLog(s.log)
+	if diskTrust == TrustStale {
+		s.quarantineLogTail()
+	}
+	return s.recoverReplicas(replay, diskTrust)
 }
 
 func (s *storage) claimDirectory() error {
@@ -96,19 +93,8 @@ func (s *storage) claimDirectory() error {
 		return fmt.Errorf("acquire the lock, which another process may hold: %w", err)
 	}
 	s.closers = append(s.closers, lock)
-	actual, expected := diskFormat{}, diskFormat{diskFormatVersion, s.config.Transport.NodeID()}
-	found, err := durable.ReadJSON(fileSystem, s.config.getPath(formatFileName), &actual)
-	if err != nil {
-		return fmt.Errorf("its format version and node ID are unknown; restore the file, or empty the directory to have the other nodes rebuild it: %w", err)
-	}
-	if !found {
-		actual, err = expected, durable.WriteJSON(fileSystem, s.config.getPath(formatFileName), expected)
-	}
-	if err != nil {
+	if _, err := s.checkFormatFile(); err != nil {
 		return err
-	}
-	if actual != expected {
-		return fmt.Errorf("found format version %d of node %d, expected version %d of node %d", actual.Version, actual.NodeID, expected.Version, expected.NodeID)
 	}
 	staging := s.config.getPath(stagingDirectoryName)
 	return errors.Join(fileSystem.RemoveAll(staging), durable.CreateDirectory(fileSystem, staging))
@@ -119,7 +105,7 @@ func (s *storage) claimDirectory() error {
 // descriptor of that would release the lock.
 func (s *storage) syncExistingEntries() error {
 	fileSystem, directory := s.config.DataFS, s.config.DataDirectory
-	for _, name := range []string{formatFileName, corruptionFileName, logDirectoryName, stateDirectoryName} {
+	for _, name := range []string{formatFileName, logDirectoryName, stateDirectoryName} {
 		if err := durable.SyncRecursively(fileSystem, s.config.getPath(name)); err != nil {
 			return err
 		}
@@ -131,44 +117,25 @@ func (s *storage) syncExistingEntries() error {
 	return durable.SyncDirectory(fileSystem, directory)
 }
 
-// recordCorruption remembers across a restart that err reports corrupt state.
-func recordCorruption(config HostConfig, err error) error {
-	if !pebble.IsCorruptionError(err) {
-		return nil
+func (s *storage) openState(replay logReplay, fail func(error)) error {
+	if err := s.config.quarantineIfMarked(stateDirectoryName); err != nil {
+		return err
 	}
-	return durable.WriteJSON(config.DataFS, config.getPath(corruptionFileName), err.Error())
-}
-
-// quarantineEntries renames entries of the data directory and keeps them for
-// the operator, because they may be the last copy.
-func (s *storage) quarantineEntries(cause any, names ...string) error {
-	for _, name := range names {
-		destination := s.config.getPath(fmt.Sprintf("quarantine-%d-%s", time.Now().UnixNano(), name))
-		s.config.Logger.Error("quarantining corrupt data; the replicas will be rebuilt from other nodes", "path", destination, "cause", cause)
-		if err := s.config.DataFS.Rename(s.config.getPath(name), destination); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return durable.SyncDirectory(s.config.DataFS, s.config.DataDirectory)
-}
-
-func (s *storage) openState(fail func(error)) error {
-	var cause string
-	isCorrupt, err := durable.ReadJSON(s.config.DataFS, s.config.getPath(corruptionFileName), &cause)
-	if isCorrupt {
-		err = s.quarantineEntries(cause, stateDirectoryName, corruptionFileName)
+	s.stateFS = newStateFS(s.config.DataFS, func(err error) { fail(classifyDamage(err, pebble.ErrCorruption)) })
+	s.options = buildPebbleOptions(s.config, s.stateFS)
+	err := s.inspectState(replay)
+	if pebble.IsCorruptionError(err) {
+		clear(s.stateFS.files)
+		err = s.config.quarantineEntry(stateDirectoryName, err)
 	}
 	if err != nil {
 		return err
 	}
-	s.options = buildPebbleOptions(s.config, fail)
 	s.options.EventListener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { s.writeStallCount.Add(1) }
-	s.db, err = pebble.Open(s.config.getPath(stateDirectoryName), s.options)
-	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
-		if err = s.quarantineEntries(err, stateDirectoryName); err == nil {
-			s.db, err = pebble.Open(s.config.getPath(stateDirectoryName), s.options)
-		}
+	s.options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return buildSeparationPolicy(s.disk.isLow.Load())
 	}
+	s.db, err = pebble.Open(s.config.getPath(stateDirectoryName), s.options)
 	if err == nil {
 		s.closers = append(s.closers, s.db)
 	}
@@ -176,14 +143,21 @@ func (s *storage) openState(fail func(error)) error {
 }
 
 func (s *storage) openLog() (replay logReplay, err error) {
-	openOnce := func() {
-		replay = logReplay{}
-		s.log, err = wal.Open(s.config.DataFS, s.config.getPath(logDirectoryName), s.config.LogRetentionBytes/retainedSegmentCount, replay.visitRecord)
+	if err := s.config.quarantineIfMarked(logDirectoryName); err != nil {
+		return nil, err
 	}
-	if openOnce(); errors.Is(err, wal.ErrCorrupt) {
-		if err = s.quarantineEntries(err, logDirectoryName); err == nil {
-			openOnce()
+	openOnce := func() (err error) {
+		replay = logReplay{}
+		segmentBytes := s.config.LogRetentionBytes / retainedSegmentCount
+		s.log, err = wal.Open(s.config.DataFS, s.config.getPath(logDirectoryName), segmentBytes, replay.visitRecord)
+		return err
+	}
+	err = openOnce()
+	if isDamage(err) {
+		if err := s.config.quarantineEntry(logDirectoryName, err); err != nil {
+			return nil, err
 		}
+		err = openOnce()
 	}
 	if err == nil {
 		s.closers = append(s.closers, s.log)
@@ -195,7 +169,7 @@ func (s *storage) openLog() (replay logReplay, err error) {
 // replica's trust durable before the high-water mark advances, so that a second
 // restart cannot promote an unverified disk (I8).
 func (s *storage) recoverReplicas(replay logReplay, diskTrust Trust) (map[shard.ID]recoveredReplica, error) {
-	states, err := s.listAppliedStates()
+	states, err := listAppliedStates(s.db)
 	if err != nil {
 		return nil, err
 	}
@@ -204,6 +178,9 @@ func (s *storage) recoverReplicas(replay logReplay, diskTrust Trust) (map[shard.
 	reader := s.log.NewReader()
 	defer reader.Close()
 	for id, state := range states {
+		if owner := state.ReplicaID.NodeID(); owner != s.nodeID {
+			return nil, fmt.Errorf("found a replica of node %d, expected node %d", owner, s.nodeID)
+		}
 		logged := cmp.Or(replay[id], &loggedState{})
 		logged.record.Trust = min(logged.record.Trust, diskTrust)
 		wasReset := logged.alignWith(state)
@@ -219,6 +196,9 @@ func (s *storage) recoverReplicas(replay logReplay, diskTrust Trust) (map[shard.
 			logged.log.cacheEntry(logged.log.buildEntry(index, data))
 		}
 		recovered[id] = recoveredReplica{*logged, state}
+	}
+	if err := s.repairFormatFile(); err != nil {
+		return nil, err
 	}
 	s.config.Logger.Info("recovered replicas", "replica_count", len(recovered), "disk", diskTrust.String())
 	return recovered, s.writeBatch(batch)
@@ -250,15 +230,15 @@ func (s *loggedState) alignWith(state appliedState) (wasReset bool) {
 	return wasReset
 }
 
-func (s *storage) listAppliedStates() (map[shard.ID]appliedState, error) {
-	iterator, err := s.db.NewIter(nil)
+func listAppliedStates(db *pebble.DB) (map[shard.ID]appliedState, error) {
+	iterator, err := db.NewIter(nil)
 	if err != nil {
 		return nil, err
 	}
 	states := map[shard.ID]appliedState{}
 	for valid := iterator.First(); valid && err == nil; {
 		id := shard.ID(binary.BigEndian.Uint32(iterator.Key()))
-		states[id], err = readAppliedState(s.db, id)
+		states[id], err = readAppliedState(db, id)
 		valid = iterator.SeekGE(getKeyRange(id).End)
 	}
 	return states, cmp.Or(err, iterator.Close())

@@ -18,7 +18,7 @@ import (
 func BenchmarkStoreReadModifyWrite(b *testing.B) {
 	config := HostConfig{DataFS: vfs.Default, Logger: slog.New(slog.DiscardHandler)}
 	config.ApplyDefaults()
-	db, err := pebble.Open(b.TempDir(), buildPebbleOptions(config, func(err error) { b.Error(err) }))
+	db, err := pebble.Open(b.TempDir(), buildPebbleOptions(config, newStateFS(config.DataFS, func(err error) { b.Error(err) })))
 	if err != nil {
 		b.Fatal(err)
 	}

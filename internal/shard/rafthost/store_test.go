@@ -50,7 +50,7 @@ func buildRandomOperation(random *rand.Rand) func(shard.Store) string {
 
 func TestPebbleAndMemoryStoresAgree(t *testing.T) {
 	config := HostConfig{DataFS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)}
-	db, err := pebble.Open("state", buildPebbleOptions(config, func(err error) { t.Error(err) }))
+	db, err := pebble.Open("state", buildPebbleOptions(config, newStateFS(config.DataFS, func(err error) { t.Error(err) })))
 	if err != nil {
 		t.Fatal(err)
 	}

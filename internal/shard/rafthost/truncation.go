@@ -3,7 +3,6 @@ package rafthost
 import (
 	"math"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -19,7 +18,6 @@ const (
 	// catchUpRetentionFactor extends the retention for a follower that is absent
 	// or catching up, which would otherwise need another snapshot.
 	catchUpRetentionFactor = 8
-	diskCheckInterval      = 250 * time.Millisecond
 )
 
 func (h *Host) runTruncation() {
@@ -138,17 +136,4 @@ func (r *replica) compactLog(flushedIndex, position uint64) {
 		beyondLimit = min(beyondLimit, r.replicatedIndex)
 	}
 	r.log.compactTo(max(beyondLimit, r.log.findLastIndexBefore(position)))
-}
-
-// monitorDiskSpace stops the log from growing before writes fail, which leaves
-// space for Pebble's flushes and for votes.
-func (h *Host) monitorDiskSpace() {
-	for isActive := true; isActive; isActive = shard.SleepContext(h.ctx, diskCheckInterval) {
-		usage, err := h.config.DataFS.GetDiskUsage(h.config.DataDirectory)
-		isFull := err == nil && usage.AvailBytes < uint64(h.config.MinFreeDiskBytes)
-		if h.isDiskFull.Swap(isFull) != isFull {
-			h.config.Logger.Warn("free disk space crossed the minimum", "disk_full", isFull,
-				"available_bytes", usage.AvailBytes, "minimum_bytes", h.config.MinFreeDiskBytes)
-		}
-	}
 }

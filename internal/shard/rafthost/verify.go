@@ -179,14 +179,20 @@ func (r *replica) explainWait() string {
 		return "the disk is old or corrupt; waiting for a quorum of the other replicas to replace this one"
 	case r.record.Trust == TrustUnverified:
 		return fmt.Sprintf("the disk is unverified after a reboot; waiting for intact replicas on nodes %v", ListNodes(r.absentVoters))
-	case r.host.isDiskFull.Load():
-		return "the disk is full"
+	case r.host.scrub.isDamaged.Load():
+		return "a file is damaged; the node stops, to be rebuilt, once its shards have a quorum without it"
+	case r.host.disk.isFull.Load():
+		return "the disk is full, including its reserve"
 	case r.membership.Version == 0:
 		return "waiting for a snapshot"
 	case r.leader == 0 && r.log.getTail().Compare(r.record.VoteFloor) < 0:
 		return fmt.Sprintf("no leader; waiting for a candidate that has entry %d of term %d", r.record.VoteFloor.Index, r.record.VoteFloor.Term)
 	case r.leader == 0:
 		return fmt.Sprintf("no leader; waiting for a quorum of nodes %v", ListNodes(r.membership.Voters))
+	case r.host.disk.isLow.Load():
+		return "the disk is full, except for its reserve"
+	case !r.host.scrub.isInitialPassDone.Load():
+		return "verifying the data files after a start"
 	}
 	return ""
 }

@@ -107,6 +107,8 @@ func (r *replica) enqueueProposal(ctx context.Context, p proposal) error {
 	return nil
 }
 
+func (r *replica) CheckDiskSpace() error { return nil }
+
 func (r *replica) ReadBarrier(context.Context) error {
 	if r.ctx.Err() != nil {
 		return shard.ErrNotLeader

@@ -23,7 +23,12 @@ const (
 	segmentHeaderBytes = 32
 	// recordHeaderBytes covers a CRC-32C and a length, both little-endian.
 	recordHeaderBytes = 8
+	readBufferBytes   = 64 << 10
 )
+
+// errUnwrittenHeader means that a file is empty, zeroed or still has the header of a recycled
+// segment. A header lies within one sector, so a crash leaves no other invalid contents.
+var errUnwrittenHeader = fmt.Errorf("%w: no header", ErrCorrupt)
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -73,7 +78,7 @@ func (l *Log) loadSegmentHeaders() error {
 	}
 	for index, path := range paths {
 		header, err := l.readSegmentHeader(path)
-		if errors.Is(err, ErrCorrupt) && index == len(paths)-1 {
+		if errors.Is(err, errUnwrittenHeader) && index == len(paths)-1 {
 			return l.fs.Remove(path) // a crash interrupted startSegment
 		}
 		if err != nil {
@@ -98,8 +103,11 @@ func (l *Log) readSegmentHeader(path string) (segmentHeader, error) {
 		return header, err
 	}
 	_, err = binary.Decode(encoded, binary.LittleEndian, &header)
-	if err != nil || !header.verifyChecksum(encoded) || l.getSegmentPath(header.Sequence) != path {
+	if err == nil && header != (segmentHeader{}) && !header.verifyChecksum(encoded) {
 		return header, fmt.Errorf("%w: invalid header in %s", ErrCorrupt, path)
+	}
+	if err != nil || l.getSegmentPath(header.Sequence) != path {
+		return header, fmt.Errorf("%w in %s", errUnwrittenHeader, path)
 	}
 	if header.Version != formatVersion {
 		return header, fmt.Errorf("%s has format version %d, expected %d", path, header.Version, formatVersion)
@@ -124,7 +132,7 @@ func (l *Log) replaySegment(index int, visit func(uint64, []byte) error) (err er
 	if !isLast {
 		limit = min(limit, l.segments[index+1].Start)
 	}
-	reader := bufio.NewReaderSize(io.NewSectionReader(file, segmentHeaderBytes, info.Size()-segmentHeaderBytes), 64<<10)
+	reader := bufio.NewReaderSize(io.NewSectionReader(file, segmentHeaderBytes, info.Size()-segmentHeaderBytes), readBufferBytes)
 	if l.end, err = header.visitRecords(reader, limit, visit); err != nil {
 		return err
 	}
@@ -132,10 +140,7 @@ func (l *Log) replaySegment(index int, visit func(uint64, []byte) error) (err er
 		// After a process crash, the records just read may be only in the page cache.
 		return file.SyncData()
 	}
-	if expected := l.segments[index+1].Start; l.end != expected {
-		return fmt.Errorf("%w: %s is valid up to position %d, expected %d", ErrCorrupt, path, l.end, expected)
-	}
-	return nil
+	return checkSegmentEnd(path, l.end, l.segments[index+1].Start)
 }
 
 // visitRecords reads up to position limit or the first invalid record, and

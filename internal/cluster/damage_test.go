@@ -1,0 +1,236 @@
+package cluster
+
+import (
+	"io"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"korvel.example/korvel/internal/shard"
+)
+
+// damageFunc damages the file at path.
+type damageFunc func(t testing.TB, disk vfs.FS, path string)
+
+func readFile(t testing.TB, disk vfs.FS, path string) []byte {
+	file, err := disk.Open(path)
+	requireNoError(t, err)
+	contents, err := io.ReadAll(file)
+	requireNoError(t, err, file.Close())
+	return contents
+}
+
+// flipBit returns a damageFunc that inverts one bit of the byte at selectOffset(file size).
+func flipBit(selectOffset func(size int) int) damageFunc {
+	return func(t testing.TB, disk vfs.FS, path string) {
+		contents := readFile(t, disk, path)
+		offset := selectOffset(len(contents))
+		file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		_, err = file.WriteAt([]byte{contents[offset] ^ 1}, int64(offset))
+		requireNoError(t, err, file.Sync(), file.Close())
+	}
+}
+
+var (
+	flipEarlyBit  = flipBit(func(int) int { return 16 })
+	flipMiddleBit = flipBit(func(size int) int { return size / 2 })
+	flipFooterBit = flipBit(func(size int) int { return size - 14 })
+)
+
+func truncateFile(t testing.TB, disk vfs.FS, path string) {
+	contents := readFile(t, disk, path)
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	requireNoError(t, err)
+	_, err = file.Write(contents[:len(contents)/3])
+	requireNoError(t, err, file.Sync(), file.Close())
+}
+
+func deleteFile(t testing.TB, disk vfs.FS, path string) { requireNoError(t, disk.Remove(path)) }
+
+// listFiles returns the sorted paths that match pattern, which is relative to the data directory.
+func (c *testCluster) listFiles(id shard.NodeID, pattern string) (paths []string) {
+	directory, namePattern := path.Split("/data/" + pattern)
+	names, _ := c.machines[id].disk.List(directory) // a missing directory has no files
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if isMatch, _ := path.Match(namePattern, name); isMatch {
+			paths = append(paths, directory+name)
+		}
+	}
+	return paths
+}
+
+// storeUnreadValues writes values that no request reads, until the log has been truncated.
+func (c *testCluster) storeUnreadValues() {
+	for index := range 100 {
+		payload := append([]byte{ledgerValuePrefix, byte(index)}, make([]byte, 8<<10)...)
+		_, err := c.gateway.Router().Call(c.t.Context(), accountShard, ledgerAppend, payload)
+		requireNoError(c.t, err)
+	}
+	waitUntil(c.t, "a truncated log on every node", func() (bool, any) {
+		return !slices.ContainsFunc(firstNodes, func(id shard.NodeID) bool {
+			return len(c.listFiles(id, "log/0000000000000010.wal")) > 0 || len(c.listFiles(id, "state/*.blob")) == 0
+		}), nil
+	})
+}
+
+func (c *testCluster) waitForNodeFailure(id shard.NodeID) {
+	c.t.Helper()
+	select {
+	case <-c.machines[id].node.Failed():
+	case <-time.After(conditionTimeout):
+		c.t.Fatalf("timeout waiting for node %d to fail", id)
+	}
+}
+
+// restartUntilHealthy restarts a node when it fails, as its supervisor would.
+func (c *testCluster) restartUntilHealthy(id shard.NodeID) {
+	c.waitUntilStatus("a healthy cluster", func(status Status) bool {
+		if len(c.machines[id].node.Failed()) > 0 {
+			c.killNode(id)
+			c.startNode(id)
+		}
+		return status.Healthy
+	})
+}
+
+type damageCase struct {
+	pattern, quarantined string
+	damage               damageFunc
+}
+
+func (d damageCase) damageFiles(c *testCluster, id shard.NodeID) {
+	paths := c.listFiles(id, d.pattern)
+	if len(paths) == 0 {
+		c.t.Fatalf("node %d has no file that matches %s", id, d.pattern)
+	}
+	for _, path := range paths {
+		d.damage(c.t, c.machines[id].disk, path)
+	}
+}
+
+var damageCases = map[string]damageCase{
+	"blob bit":           {"state/*.blob", "state", flipMiddleBit},
+	"blob footer":        {"state/*.blob", "state", flipFooterBit},
+	"truncated blob":     {"state/*.blob", "state", truncateFile},
+	"deleted blob":       {"state/*.blob", "state", deleteFile},
+	"table bit":          {"state/*.sst", "state", flipEarlyBit},
+	"truncated table":    {"state/*.sst", "state", truncateFile},
+	"deleted table":      {"state/*.sst", "state", deleteFile},
+	"manifest bit":       {"state/MANIFEST-*", "state", flipMiddleBit},
+	"truncated manifest": {"state/MANIFEST-*", "state", truncateFile},
+	"manifest marker":    {"state/marker.manifest.*", "state", deleteFile},
+	"version marker":     {"state/marker.format-version.*", "state", deleteFile},
+	"options":            {"state/OPTIONS-*", "state", flipBit(func(int) int { return 0 })},
+	"log header":         {"log/*.wal", "log", flipEarlyBit},
+	"log bit":            {"log/*.wal", "log", flipMiddleBit},
+	"truncated log":      {"log/*.wal", "log", truncateFile},
+	"format digit":       {"format.json", "format.json", flipBit(func(int) int { return len(`{"version":`) })},
+	"truncated format":   {"format.json", "format.json", truncateFile},
+	"topology digit":     {"topology.json", "topology.json", flipEarlyBit},
+}
+
+func TestDamageEndsInQuarantineAndRebuild(t *testing.T) {
+	t.Parallel()
+	for name, test := range damageCases {
+		for phase, isRunning := range map[string]bool{"while stopped": false, "while running": true} {
+			t.Run(name+" "+phase, func(t *testing.T) {
+				t.Parallel()
+				c := startTestCluster(t, 3, useOneGroupShard)
+				requireNoError(t, c.gateway.WaitReady(t.Context()))
+				c.storeUnreadValues()
+				c.waitForStableTopology()
+				if !isRunning {
+					c.killNode(2)
+				}
+				test.damageFiles(c, 2)
+				if isRunning && !strings.HasSuffix(test.quarantined, ".json") {
+					c.waitForNodeFailure(2)
+					c.killNode(2)
+				}
+				isQuarantined := func() (bool, any) {
+					return len(c.listFiles(2, "quarantine-*-"+test.quarantined)) > 0, c.listFiles(2, "*")
+				}
+				if c.machines[2].node == nil {
+					c.startNode(2)
+				} else {
+					waitUntil(t, "the quarantine", isQuarantined)
+				}
+				c.restartUntilHealthy(2)
+				if found, paths := isQuarantined(); !found {
+					t.Errorf("the cluster is healthy with %v, expected a quarantined %s", paths, test.quarantined)
+				}
+				waitUntil(t, "every value on node 2", func() (bool, any) {
+					valueCount := c.countValues(2)
+					return valueCount == 100, valueCount
+				})
+			})
+		}
+	}
+}
+
+func useOneGroupShard(config *Config) { config.Layout.GroupShardCount = 1 }
+
+// waitForStableTopology waits until no node has a reason to rewrite its topology file.
+func (c *testCluster) waitForStableTopology() {
+	for _, id := range firstNodes {
+		waitUntil(c.t, "a topology with the addresses of all nodes", func() (bool, any) {
+			nodes := c.machines[id].node.topology.Load().Nodes
+			return !slices.ContainsFunc([]shard.NodeID{1, 2, 3, gatewayID}, func(other shard.NodeID) bool {
+				return nodes[other].Address == ""
+			}), nodes
+		})
+	}
+}
+
+func (c *testCluster) countValues(id shard.NodeID) (valueCount int) {
+	replica, _ := c.machines[id].replicas.Load(accountShard)
+	requireNoError(c.t, replica.(shard.Replica).ViewSnapshot(func(reader shard.Reader) error {
+		reader.Scan([]byte{ledgerValuePrefix}, nil, func(_, _ []byte) bool { valueCount++; return true })
+		return nil
+	}))
+	return valueCount
+}
+
+func TestDamagedCorruptionMarkerStillQuarantinesTheState(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, useOneGroupShard)
+	c.storeUnreadValues()
+	damageCases["blob bit"].damageFiles(c, 2)
+	w := c.startWorkload()
+	c.waitForNodeFailure(2)
+	if c.gateway.GetStatus(t.Context()).Healthy {
+		t.Error("the cluster is healthy although node 2 has found damage")
+	}
+	c.killNode(2)
+	damageCase{pattern: "state-corrupt.json", damage: truncateFile}.damageFiles(c, 2)
+	c.startNode(2)
+	w.stopAndVerify()
+	if len(c.listFiles(2, "quarantine-*-state")) != 1 {
+		t.Errorf("the data directory has %v, expected a quarantined state", c.listFiles(2, "*"))
+	}
+}
+
+// Stopping for damage in unread data must not cost a shard its quorum.
+func TestDamagedNodeServesUntilTheOthersHaveAQuorum(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, useOneGroupShard)
+	c.storeUnreadValues()
+	c.killNode(3)
+	damageCases["options"].damageFiles(c, 2)
+	waitUntil(t, "a report of the damage", func() (bool, any) {
+		status := c.getShardStatus(accountShard)
+		return strings.Contains(status.WaitReason, "node 2: a file is damaged"), status
+	})
+	w := c.startWorkload()
+	w.waitForAppends(100)
+	c.startNode(3)
+	c.waitForNodeFailure(2)
+	c.killNode(2)
+	c.startNode(2)
+	w.stopAndVerify()
+}
