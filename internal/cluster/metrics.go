@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"korvel.example/korvel/internal/traffic"
 )
 
 // Collector returns the node's replication and transport metrics.
@@ -22,6 +24,12 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit("peer_writes_total", "Coalesced writes to other nodes.", float64(transport.WriteCount))
 	emit("peer_sent_bytes_total", "Bytes sent to other nodes.", float64(transport.SentBytes))
 	emit("pacing_period_seconds", "Period at which the node batches its work; 0 under light load.", n.Pacer().GetPeriod().Seconds())
+	link := n.GetLink().GetStatistics()
+	emit("link_window_bytes", "Limit of the ordinary bytes in flight on the node's network link.", float64(link.WindowBytes))
+	for queue := range traffic.QueueCount {
+		emit("link_"+queue.String()+"_wait_seconds", "Age of the oldest write of this kind that waits for the network link.",
+			link.WaitDurations[queue].Seconds())
+	}
 	if n.host == nil {
 		return
 	}

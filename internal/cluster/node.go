@@ -22,6 +22,7 @@ import (
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/traffic"
 )
 
 // The peer methods of this package.
@@ -147,6 +148,9 @@ func (n *Node) Router() shard.Router { return n.router }
 
 // IsIsolated reports whether the node is cut off from most of its peers.
 func (n *Node) IsIsolated() bool { return n.transport.IsIsolated() }
+
+// GetLink returns the budget of everything that the node sends.
+func (n *Node) GetLink() *traffic.Link { return n.transport.GetLink() }
 
 // Pacer returns the pacer that batches the node's work.
 func (n *Node) Pacer() *pacing.Pacer { return n.transport.Pacer() }

@@ -12,6 +12,7 @@ import (
 
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/traffic"
 )
 
 // The methods of the placement shard. Requests and replies are JSON.
@@ -41,7 +42,7 @@ type nodeReport struct {
 func (n *Node) callPlacement(ctx context.Context, method shard.Method, request, response any) error {
 	payload, err := json.Marshal(request)
 	if err == nil {
-		payload, err = n.router.Call(ctx, placementShard, method, payload)
+		payload, err = n.router.Call(traffic.WithClass(ctx, traffic.Control), placementShard, method, payload)
 	}
 	if err != nil {
 		return err

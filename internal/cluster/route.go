@@ -17,11 +17,13 @@ import (
 
 const (
 	maxPendingCalls = 1 << 16
-	minSearchDelay  = time.Millisecond
-	maxSearchDelay  = 50 * time.Millisecond
+	// maxTransmissions is the retry budget of a call: how often its payload may cross the network.
+	maxTransmissions = 4
+	minSearchDelay   = time.Millisecond
+	maxSearchDelay   = 50 * time.Millisecond
 )
 
-var errCallTimeout = fmt.Errorf("no reply from a leader within %v", callTimeoutTicks*callMonitorInterval)
+var errCallTimeout = fmt.Errorf("no reply from a leader within the deadline or %v", callTimeoutTicks*callMonitorInterval)
 
 // call is one routed request. The route's mutex guards its mutable fields.
 type call struct {
@@ -29,9 +31,10 @@ type call struct {
 	message  peer.Message
 	callback func([]byte, error)
 
-	destination shard.NodeID // 0 while the call waits for a leader
-	attempt     int
-	ageTicks    int
+	destination       shard.NodeID // 0 while the call waits for a leader
+	attempt           int
+	transmissionCount int
+	ageTicks          int
 	// mayBeApplied means that an abandoned attempt had an unknown outcome.
 	mayBeApplied bool
 }
@@ -72,24 +75,35 @@ func (r *route) startCall(c *call) {
 }
 
 func (r *route) sendAttempt(c *call, leader shard.NodeID, attempt int) {
-	r.node.transport.Call(leader, peer.LaneRequest, c.message, func(reply []byte, err error) {
-		r.finishAttempt(c, attempt, reply, decodeError(err))
+	r.node.transport.Call(leader, c.message.Lane, c.message, func(reply []byte, err error) {
+		r.finishAttempt(c, attempt, reply, err)
 	})
 }
 
-func (r *route) finishAttempt(c *call, attempt int, reply []byte, err error) {
+func (r *route) finishAttempt(c *call, attempt int, reply []byte, transportError error) {
+	err := decodeError(transportError)
 	r.mutex.Lock()
 	if _, isPending := r.calls[c]; !isPending || c.attempt != attempt {
 		r.mutex.Unlock()
 		return
 	}
 	if err != nil && requiresNewLeader(err) {
+		if !errors.Is(transportError, peer.ErrNotSent) {
+			c.transmissionCount++
+		}
 		if r.leader == c.destination {
 			r.leader = 0
 		}
 		c.destination, c.mayBeApplied = 0, c.mayBeApplied || !errors.Is(err, errNotDelivered)
 		r.startSearchLocked()
+		isExhausted := c.transmissionCount >= maxTransmissions
+		if isExhausted {
+			delete(r.calls, c)
+		}
 		r.mutex.Unlock()
+		if isExhausted {
+			r.failCall(c, fmt.Errorf("%d transmissions failed, the last with: %s", maxTransmissions, err.Error()))
+		}
 		return
 	}
 	delete(r.calls, c)
@@ -115,7 +129,10 @@ func (r *route) checkCalls() {
 	hasSlowCall := false
 	r.mutex.Lock()
 	for c := range r.calls {
-		if c.ageTicks++; c.ageTicks > callTimeoutTicks || c.ctx.Err() != nil || r.node.ctx.Err() != nil {
+		c.ageTicks++
+		// A call that is at a leader outlives its deadline, because the work may be done already.
+		isExpired := c.ageTicks > callTimeoutTicks || c.destination == 0 && c.message.Deadline.HasPassed()
+		if isExpired || c.ctx.Err() != nil || r.node.ctx.Err() != nil {
 			delete(r.calls, c)
 			expired = append(expired, c)
 		}
@@ -181,8 +198,7 @@ func (r *route) probeNode(node shard.NodeID, followHint bool) {
 	if isProbing {
 		return
 	}
-	// The probe shares the lane of the calls, so it also tests their path.
-	r.node.transport.Call(node, peer.LaneRequest, peer.Message{Method: methodFindLeader, Tag: uint64(r.id)}, func(payload []byte, _ error) {
+	r.node.transport.Call(node, peer.LaneControl, peer.Message{Method: methodFindLeader, Tag: uint64(r.id)}, func(payload []byte, _ error) {
 		r.mutex.Lock()
 		r.probing = rafthost.SubtractNodes(r.probing, []shard.NodeID{node})
 		r.mutex.Unlock()

@@ -49,18 +49,26 @@ func (r *router) CallAsync(ctx context.Context, id shard.ID, method shard.Method
 		callback(nil, shard.ErrTooLarge)
 	default:
 		message := peer.Message{Method: methodShardRequest, Tag: uint64(id)<<32 | uint64(method), Payload: payload}
-		route.startCall(&call{ctx: ctx, message: message, callback: callback})
+		message.Lane, message.Deadline = peer.SelectCallLane(traffic.GetClass(ctx)), traffic.GetDeadline(ctx)
+		holdTicks := int(traffic.GetHoldTime(ctx) / callMonitorInterval)
+		route.startCall(&call{ctx: ctx, message: message, callback: callback, ageTicks: -holdTicks})
 	}
 }
 
 func (r *router) handleShardRequest(from shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
-	if !r.node.host.HandleRequest(shard.ID(message.Tag>>32), r.buildRequest(from, shard.Method(message.Tag), message.Payload, reply)) {
+	request := r.buildRequest(from, shard.Method(message.Tag), message, reply)
+	if request.Deadline.HasPassed() {
+		request.Reply(nil, shard.ErrDeadlinePassed)
+	} else if !r.node.host.HandleRequest(shard.ID(message.Tag>>32), request) {
 		reply(nil, encodeError(errNotDelivered))
 	}
 }
 
-func (r *router) buildRequest(from shard.NodeID, method shard.Method, payload []byte, reply peer.ReplyFunc) shard.Request {
-	request := shard.Request{Context: r.node.ctx, From: from, Method: method, Payload: payload, Reply: reply}
+func (r *router) buildRequest(from shard.NodeID, method shard.Method, message peer.Message, reply peer.ReplyFunc) shard.Request {
+	request := shard.Request{
+		Context: r.node.ctx, From: from, Method: method, Payload: message.Payload, Reply: reply,
+		Class: message.Lane.GetClass(), Deadline: message.Deadline,
+	}
 	if from != r.NodeID() {
 		request.Reply = func(payload []byte, err error) { reply(payload, encodeError(err)) }
 	}
@@ -93,15 +101,17 @@ func (r *router) RegisterNodeHandler(method shard.Method, handler func(shard.Req
 		panic(fmt.Sprintf("node method %d is reserved", method))
 	}
 	r.node.transport.RegisterHandler(peer.Method(method), func(from shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
-		handler(r.buildRequest(from, method, message.Payload, reply))
+		handler(r.buildRequest(from, method, message, reply))
 	})
 }
 
 func (r *router) CallNode(ctx context.Context, node shard.NodeID, method shard.Method, payload []byte) ([]byte, error) {
-	reply, err := rafthost.CallPeer(ctx, r.node.transport, node, peer.LaneRequest, peer.Message{Method: peer.Method(method), Payload: payload})
+	lane := peer.SelectCallLane(traffic.GetClass(ctx))
+	reply, err := rafthost.CallPeer(ctx, r.node.transport, node, lane, peer.Message{Method: peer.Method(method), Payload: payload})
 	return reply, decodeError(err)
 }
 
-func (r *router) SendToNode(node shard.NodeID, _ traffic.Class, method shard.Method, payload []byte) error {
-	return decodeError(r.node.transport.Send(node, peer.LaneRequest, peer.Message{Method: peer.Method(method), Payload: payload}))
+func (r *router) SendToNode(node shard.NodeID, class traffic.Class, method shard.Method, payload []byte) error {
+	message := peer.Message{Method: peer.Method(method), Payload: payload}
+	return decodeError(r.node.transport.Send(node, peer.SelectMessageLane(class), message))
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/pacing"
+	"korvel.example/korvel/internal/traffic"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 	pingTicks       = 2
 	timeoutTicks    = 12
 	idleTicks       = 240
+	// maxDriftPerPong exceeds the amount by which two clocks diverge between pongs.
+	maxDriftPerPong = 10 * time.Millisecond
 )
 
 var (
@@ -37,7 +40,8 @@ var (
 type connection struct {
 	transport *Transport
 	node      NodeID
-	lane      Lane // of an outbound connection
+	path      *path
+	lane      Lane
 	// unregister removes an established outbound connection from the transport.
 	// It is nil for an inbound connection.
 	unregister    func()
@@ -45,6 +49,9 @@ type connection struct {
 	failed        chan struct{}
 	isEstablished atomic.Bool
 	hasReceived   atomic.Bool // since the last monitor tick
+	// writeGranted is signalled by grantWrite, which a traffic.Link calls.
+	writeGranted chan struct{}
+	grantWrite   func()
 
 	mutex             sync.Mutex
 	failure           error
@@ -56,15 +63,34 @@ type connection struct {
 	silentTickCount   int
 	idleTickCount     int
 	heardTickCount    int // counts down from the latest data received
+	// clockOffset is the peer's clock minus the local one. It is valid once isEstablished is set.
+	clockOffset time.Duration
 }
 
-func newConnection(t *Transport, node NodeID) *connection {
-	return &connection{transport: t, node: node, wakeWriter: make(chan struct{}, 1), failed: make(chan struct{}), calls: map[uint64]ReplyFunc{}}
+func newConnection(p *path, lane Lane) *connection {
+	c := &connection{
+		transport: p.transport, node: p.node, path: p, lane: lane, calls: map[uint64]ReplyFunc{},
+		wakeWriter: make(chan struct{}, 1), writeGranted: make(chan struct{}, 1), failed: make(chan struct{}),
+	}
+	c.grantWrite = func() { c.writeGranted <- struct{}{} }
+	return c
+}
+
+func (c *connection) isOutbound() bool { return c.unregister != nil }
+
+// isHeard reports whether an outbound connection has received data within unheardTicks.
+func (c *connection) isHeard() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.failure == nil && c.heardTickCount > 0
 }
 
 // serve runs the connection until it fails or the transport closes.
 func (c *connection) serve(socket *secureSocket) {
+	c.mutex.Lock()
+	c.clockOffset = socket.clockOffset
 	c.isEstablished.Store(true)
+	c.mutex.Unlock()
 	var loops sync.WaitGroup
 	loops.Go(func() { c.fail(c.readFrames(socket)) })
 	loops.Go(func() { c.fail(c.writeFrames(socket)) })
@@ -87,6 +113,11 @@ func (c *connection) enqueueMessage(message Message, callback ReplyFunc) error {
 		return ErrQueueFull
 	}
 	f := frame{Message: message, frameType: frameMessage}
+	if f.Deadline != 0 && c.isEstablished.Load() {
+		f.Deadline += traffic.Deadline(c.clockOffset)
+	} else {
+		f.Deadline = 0
+	}
 	if callback != nil {
 		c.lastCallID++
 		f.callID = c.lastCallID
@@ -136,6 +167,7 @@ func (c *connection) sendReply(callID uint64, payload []byte, err error) {
 
 func (c *connection) writeFrames(socket *secureSocket) error {
 	var batch sendQueue
+	write := func(data []byte) error { return c.writeWithinLinks(socket, data) }
 	for {
 		select {
 		case <-c.wakeWriter:
@@ -148,23 +180,50 @@ func (c *connection) writeFrames(socket *secureSocket) error {
 		c.lastWrittenCallID = c.lastCallID
 		c.mutex.Unlock()
 		c.transport.sentBytes.Add(uint64(batch.byteCount))
-		if err := batch.drainChunks(socket.writeAll); err != nil {
+		if err := batch.drainChunks(write); err != nil {
 			return err
 		}
 		c.transport.writeCount.Add(1)
 	}
 }
 
+// writeWithinLinks writes data as fast as the lane's class may use the peer's link and this node's.
+func (c *connection) writeWithinLinks(socket *secureSocket, data []byte) error {
+	queue, isLimited := c.lane.getQueue()
+	if !isLimited {
+		return socket.writeAll(data)
+	}
+	for len(data) > 0 {
+		size := min(len(data), c.path.link.GetWriteSize(), c.transport.link.GetWriteSize())
+		for _, link := range [...]*traffic.Link{c.path.link, c.transport.link} {
+			if link.RequestWrite(queue, size, c.grantWrite) {
+				continue
+			}
+			select {
+			case <-c.writeGranted:
+			case <-c.failed:
+				return net.ErrClosed
+			}
+		}
+		if err := socket.writeAll(data[:size]); err != nil {
+			return err
+		}
+		data = data[size:]
+	}
+	return nil
+}
+
 // getWriteDelay returns how long queued frames wait for others. Raft frames do
 // not wait, because each is a batch already.
 func (c *connection) getWriteDelay() time.Duration {
 	switch pacer := c.transport.Pacer(); {
-	case c.unregister == nil:
+	case c.lane.GetClass() != traffic.Interactive:
+		return 0
+	case !c.isOutbound():
 		return pacer.GetLinger()
-	case c.lane == LaneRequest:
+	default:
 		return pacer.GetDelay(pacing.StageForward)
 	}
-	return 0
 }
 
 // activityReader records each read, so that a large frame on a slow link
@@ -189,6 +248,7 @@ func (c *connection) readFrames(socket io.Reader) error {
 		}
 		switch f.frameType {
 		case frameMessage:
+			f.Lane = c.lane
 			c.dispatchMessage(f.Message, f.callID)
 		case frameReply:
 			c.completeCall(f.callID, f.Payload, nil)
@@ -196,17 +256,28 @@ func (c *connection) readFrames(socket io.Reader) error {
 			c.completeCall(f.callID, nil, &RemoteError{uint16(f.Method), f.Payload})
 		case frameNoHandler:
 			c.completeCall(f.callID, nil, errNoHandler)
-		case framePing, framePong: // activityReader has recorded them
+		case framePing: // activityReader has recorded it
+		case framePong:
+			c.updateClockOffset(time.Duration(f.Tag) - traffic.ReadClock())
 		default:
 			return fmt.Errorf("unknown frame type %d", f.frameType)
 		}
 	}
 }
 
+// updateClockOffset prefers the highest offset, because a delayed pong understates it.
+func (c *connection) updateClockOffset(offset time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.clockOffset = max(offset, c.clockOffset-maxDriftPerPong)
+}
+
 func (c *connection) dispatchMessage(message Message, callID uint64) {
 	var reply ReplyFunc
 	if callID != 0 {
-		c.transport.pacer.RecordRequest()
+		if c.lane == LaneRequest {
+			c.transport.pacer.RecordRequest()
+		}
 		reply = func(payload []byte, err error) { c.sendReply(callID, payload, err) }
 	}
 	if err := c.transport.dispatch(c.node, message, reply); err != nil && callID != 0 {
@@ -226,7 +297,7 @@ func (c *connection) completeCall(callID uint64, payload []byte, err error) {
 
 func (c *connection) checkLiveness() {
 	check := c.checkOutboundLocked
-	if c.unregister == nil {
+	if !c.isOutbound() {
 		check = c.checkInboundLocked
 	}
 	c.mutex.Lock()
@@ -271,7 +342,7 @@ func (c *connection) checkInboundLocked(hasReceived bool) error {
 	}
 	if c.silentTickCount > pingTicks {
 		c.silentTickCount = 0
-		c.enqueueLocked(frame{frameType: framePong})
+		c.enqueueLocked(frame{Message: Message{Tag: uint64(traffic.ReadClock())}, frameType: framePong})
 	}
 	if c.idleTickCount >= 2*idleTicks {
 		return errIdle

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+
+	"korvel.example/korvel/internal/traffic"
 )
 
 // MaxPayloadBytes is the size limit of a message or reply payload.
@@ -18,18 +20,18 @@ const (
 	frameError // Method holds RemoteError.Code
 	frameNoHandler
 	framePing
-	framePong
+	framePong // Tag holds the sender's traffic.ReadClock
 )
 
 // frame is encoded in little-endian order as: payload length (4 bytes), type
-// (1), method (2), tag (8), call ID (8), payload.
+// (1), method (2), tag (8), call ID (8), deadline (8), payload.
 type frame struct {
 	Message
 	frameType frameType
 	callID    uint64
 }
 
-const frameHeaderBytes = 23
+const frameHeaderBytes = 31
 
 func newSizeError(size int) error {
 	return fmt.Errorf("payload of %d bytes exceeds the limit of %d", size, MaxPayloadBytes)
@@ -40,7 +42,8 @@ func appendFrameHeader(buffer []byte, f frame) []byte {
 	buffer = append(buffer, byte(f.frameType))
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.Method))
 	buffer = binary.LittleEndian.AppendUint64(buffer, f.Tag)
-	return binary.LittleEndian.AppendUint64(buffer, f.callID)
+	buffer = binary.LittleEndian.AppendUint64(buffer, f.callID)
+	return binary.LittleEndian.AppendUint64(buffer, uint64(f.Deadline))
 }
 
 func readFrame(reader *bufio.Reader) (frame, error) {
@@ -53,7 +56,8 @@ func readFrame(reader *bufio.Reader) (frame, error) {
 		return frame{}, newSizeError(int(size))
 	}
 	f := frame{frameType: frameType(header[4]), callID: binary.LittleEndian.Uint64(header[15:])}
-	f.Message = Message{Method(binary.LittleEndian.Uint16(header[5:])), binary.LittleEndian.Uint64(header[7:]), make([]byte, size)}
+	f.Method, f.Tag = Method(binary.LittleEndian.Uint16(header[5:])), binary.LittleEndian.Uint64(header[7:])
+	f.Deadline, f.Payload = traffic.Deadline(binary.LittleEndian.Uint64(header[23:])), make([]byte, size)
 	_, _ = reader.Discard(frameHeaderBytes) // cannot fail after Peek
 	_, err = io.ReadFull(reader, f.Payload)
 	return f, err

@@ -12,10 +12,11 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/rawsocket"
+	"korvel.example/korvel/internal/traffic"
 )
 
 const (
-	protocolVersion  = 1
+	protocolVersion  = 2
 	dialTimeout      = time.Second
 	handshakeTimeout = 3 * time.Second
 	// maxWriteBytes bounds the plaintext that is encrypted for one system call.
@@ -24,15 +25,17 @@ const (
 	tlsRecordBytes = 16 << 10
 )
 
-// hello is the first data that each side sends.
+// hello is the first data that each side sends, after protocolVersion in four bytes.
 type hello struct {
-	Version   uint32
 	NodeID    NodeID
 	ClusterID uint64
-	Address   [272]byte // padded with zeros; fits any host name and port
+	Address   [272]byte     // padded with zeros; fits any host name and port
+	Lane      Lane          // chosen by the side that dials
+	Time      time.Duration // traffic.ReadClock
 }
 
-func (t *Transport) dialPeer(node NodeID) (*secureSocket, error) {
+func (t *Transport) dialPeer(to destination) (*secureSocket, error) {
+	node := to.node
 	value, _ := t.announced.Load(node)
 	announced, _ := value.(string)
 	address := t.config.ResolveAddress(node, announced)
@@ -50,49 +53,72 @@ func (t *Transport) dialPeer(node NodeID) (*secureSocket, error) {
 		config.ServerName = host
 	}
 	socket := newSecureSocket(raw, config, tls.Client)
-	actual, err := t.exchangeHello(socket)
-	if err == nil && actual != node {
-		err = errors.Join(fmt.Errorf("address %s belongs to node %d", address, actual), raw.Close())
+	remote, err := t.exchangeHello(socket, to.lane)
+	if err == nil && remote.NodeID != node {
+		err = errors.Join(fmt.Errorf("address %s belongs to node %d", address, remote.NodeID), raw.Close())
 	}
 	return socket, err
 }
 
-// exchangeHello completes the handshake and returns the peer's ID. It closes
+// exchangeHello completes the handshake and returns the peer's hello. It closes
 // socket on failure.
-func (t *Transport) exchangeHello(socket *secureSocket) (NodeID, error) {
+func (t *Transport) exchangeHello(socket *secureSocket, lane Lane) (hello, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	keepOpen := context.AfterFunc(ctx, socket.abort)
-	local, remote := hello{Version: protocolVersion, NodeID: t.config.NodeID, ClusterID: t.clusterID.Load()}, hello{}
+	local := hello{NodeID: t.config.NodeID, ClusterID: t.clusterID.Load(), Lane: lane}
 	copy(local.Address[:], t.config.AdvertiseAddress)
-	err := binary.Write(socket, binary.LittleEndian, local)
-	if err == nil {
-		err = binary.Read(socket, binary.LittleEndian, &remote)
-	}
+	remote, err := socket.exchangeVersionedHello(local)
 	switch {
 	case err != nil:
-		return 0, fmt.Errorf("handshake: %w", errors.Join(ctx.Err(), err))
+		return remote, fmt.Errorf("handshake: %w", errors.Join(ctx.Err(), err))
 	case len(socket.ConnectionState().PeerCertificates) == 0:
-		return 0, errors.New("peer presented no certificate")
-	case remote.Version != protocolVersion:
-		return 0, fmt.Errorf("peer protocol version is %d, expected %d", remote.Version, protocolVersion)
+		return remote, errors.New("peer presented no certificate")
+	case remote.Lane >= laneCount:
+		return remote, fmt.Errorf("peer chose the unknown lane %d", remote.Lane)
 	case local.ClusterID != 0 && remote.ClusterID != 0 && local.ClusterID != remote.ClusterID:
-		return 0, fmt.Errorf("peer belongs to cluster %x, expected %x", remote.ClusterID, local.ClusterID)
+		return remote, fmt.Errorf("peer belongs to cluster %x, expected %x", remote.ClusterID, local.ClusterID)
 	}
 	keepOpen()
 	t.announced.Store(remote.NodeID, strings.TrimRight(string(remote.Address[:]), "\x00"))
-	return remote.NodeID, nil
+	return remote, nil
+}
+
+func (s *secureSocket) exchangeVersionedHello(local hello) (remote hello, err error) {
+	if err := s.Handshake(); err != nil {
+		return remote, err
+	}
+	local.Time = traffic.ReadClock()
+	versioned := struct {
+		Version uint32
+		Hello   hello
+	}{protocolVersion, local}
+	if err := binary.Write(s, binary.LittleEndian, versioned); err != nil {
+		return remote, err
+	}
+	var version uint32
+	if err := binary.Read(s, binary.LittleEndian, &version); err != nil {
+		return remote, err
+	}
+	if version != protocolVersion {
+		return remote, fmt.Errorf("peer protocol version is %d, expected %d", version, protocolVersion)
+	}
+	err = binary.Read(s, binary.LittleEndian, &remote)
+	s.clockOffset = remote.Time - traffic.ReadClock()
+	return remote, err
 }
 
 // secureSocket is a TLS connection that writes many records in one system call.
 type secureSocket struct {
 	*tls.Conn
 	raw *batchingConn
+	// clockOffset is the peer's clock minus the local one, as of the handshake.
+	clockOffset time.Duration
 }
 
 func newSecureSocket(raw net.Conn, config *tls.Config, wrap func(net.Conn, *tls.Config) *tls.Conn) *secureSocket {
 	batching := &batchingConn{Conn: rawsocket.WrapConn(raw)}
-	return &secureSocket{wrap(batching, config), batching}
+	return &secureSocket{Conn: wrap(batching, config), raw: batching}
 }
 
 // abort closes the socket without the TLS alert, whose write could block.

@@ -3,7 +3,9 @@
 //
 // A node dials one connection for each peer and Lane on first use, and closes
 // it when idle. Sending never blocks: frames are copied to a bounded queue,
-// which a busy node writes once per period (package pacing). Handlers and
+// which a busy node writes once per period (package pacing). The lanes of the
+// lower classes are written only as fast as two traffic.Links permit: that of
+// the peer, and that of this node. Handlers and
 // callbacks run on the connection's read goroutine and must not block.
 package peer
 
@@ -21,25 +23,14 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/pacing"
+	"korvel.example/korvel/internal/traffic"
 )
 
 // NodeID identifies a node of the cluster. Zero means no node.
 type NodeID uint32
 
-// Method selects the handler of a message.
+// Method selects the handler of a message. The highest value is reserved.
 type Method uint16
-
-// Lane is a traffic class with its own connection and queue, so that a backlog
-// in one lane does not delay another.
-type Lane uint8
-
-// The lanes.
-const (
-	LaneControl     Lane = iota // heartbeats, votes and probes
-	LaneReplication             // log entries
-	LaneRequest                 // routed requests and push
-	LaneBulk                    // snapshots
-)
 
 // Errors of Send and Call.
 var (
@@ -66,6 +57,10 @@ type Message struct {
 	// Tag is an opaque value that saves callers from prefixing Payload.
 	Tag     uint64
 	Payload []byte
+	// Deadline is converted to the receiver's clock.
+	Deadline traffic.Deadline
+	// Lane is set for the handler.
+	Lane Lane
 }
 
 // ReplyFunc receives the outcome of a call.
@@ -105,10 +100,14 @@ type Transport struct {
 	writeCount atomic.Uint64
 	sentBytes  atomic.Uint64
 	pacer      pacing.Pacer
+	link       *traffic.Link
+	// references are the peers that answer the probes of link.
+	references atomic.Pointer[[]*path]
 
 	mutex       sync.RWMutex
 	outbound    map[destination]*connection
 	connections map[*connection]struct{}
+	paths       map[NodeID]*path
 }
 
 // NewTransport returns a transport that can send at once, and that accepts
@@ -123,6 +122,9 @@ func NewTransport(config Config) *Transport {
 	}
 	t := &Transport{config: config, outbound: map[destination]*connection{}, connections: map[*connection]struct{}{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.paths, t.link = map[NodeID]*path{}, traffic.NewLink(traffic.NodeLinkPolicy, t.probeOwnLink)
+	t.references.Store(new([]*path))
+	t.RegisterHandler(methodProbe, t.handleProbe)
 	t.goroutines.Go(t.monitorConnections)
 	return t
 }
@@ -183,7 +185,8 @@ func (t *Transport) submit(node NodeID, lane Lane, message Message, callback Rep
 	if len(message.Payload) > MaxPayloadBytes {
 		return fmt.Errorf("%w: %w", ErrNotSent, newSizeError(len(message.Payload)))
 	}
-	if lane == LaneRequest {
+	message.Lane = lane
+	if lane.GetClass() == traffic.Interactive {
 		t.pacer.RecordRequest()
 	}
 	if node == t.config.NodeID {
@@ -227,11 +230,18 @@ func (t *Transport) createOutbound(to destination) (*connection, error) {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, net.ErrClosed)
 	}
 	if t.outbound[to] == nil {
-		c := newConnection(t, to.node)
-		t.outbound[to], c.lane = c, to.lane
+		c := newConnection(t.getPathLocked(to.node), to.lane)
+		t.outbound[to] = c
 		t.goroutines.Go(func() { t.serveOutbound(to, c) })
 	}
 	return t.outbound[to], nil
+}
+
+func (t *Transport) getPathLocked(node NodeID) *path {
+	if t.paths[node] == nil {
+		t.paths[node] = newPath(t, node)
+	}
+	return t.paths[node]
 }
 
 // redialDelay is how long sends fail immediately after a failed dial.
@@ -243,7 +253,7 @@ func (t *Transport) serveOutbound(to destination, c *connection) {
 		defer t.mutex.Unlock()
 		delete(t.outbound, to)
 	}
-	socket, err := t.dialPeer(to.node)
+	socket, err := t.dialPeer(to)
 	if err != nil {
 		t.announced.Delete(to.node)
 		c.fail(err)
@@ -257,12 +267,15 @@ func (t *Transport) serveOutbound(to destination, c *connection) {
 
 func (t *Transport) serveInbound(raw net.Conn) {
 	socket := newSecureSocket(raw, t.config.TLS, tls.Server)
-	node, err := t.exchangeHello(socket)
+	remote, err := t.exchangeHello(socket, LaneControl)
 	if err != nil {
 		t.config.Logger.Debug("peer handshake failed", "address", raw.RemoteAddr(), "error", err)
 		return
 	}
-	t.serveConnection(newConnection(t, node), socket)
+	t.mutex.Lock()
+	c := newConnection(t.getPathLocked(remote.NodeID), remote.Lane)
+	t.mutex.Unlock()
+	t.serveConnection(c, socket)
 }
 
 func (t *Transport) serveConnection(c *connection, socket *secureSocket) {
@@ -289,11 +302,12 @@ func (t *Transport) monitorConnections() {
 		t.mutex.RUnlock()
 		activeCount := 0
 		for _, c := range connections {
-			if c.hasReceived.Load() {
+			if c.hasReceived.Load() && c.lane <= LaneRequest {
 				activeCount++
 			}
 			c.checkLiveness()
 		}
+		t.selectReferences(connections)
 		t.pacer.AdjustPeriod(monitorInterval, activeCount)
 	}
 }

@@ -28,7 +28,8 @@ func startPair(t *testing.T, clientTLS *tls.Config) testPair {
 	listener, logger := peertest.Listen(t), slog.New(slog.DiscardHandler)
 	p := testPair{proxy: peertest.NewProxy(t, listener.Addr().String)}
 	p.client = NewTransport(Config{NodeID: 1, TLS: clientTLS, Logger: logger, ResolveAddress: func(NodeID, string) string { return p.proxy.Address }})
-	p.server = NewTransport(Config{NodeID: 2, TLS: newClusterTLS(), Logger: logger})
+	useAnnounced := func(_ NodeID, announced string) string { return announced }
+	p.server = NewTransport(Config{NodeID: 2, TLS: newClusterTLS(), Logger: logger, ResolveAddress: useAnnounced})
 	p.server.RegisterHandler(methodEcho, func(_ NodeID, message Message, reply ReplyFunc) { reply(message.Payload, nil) })
 	p.server.StartAccepting(listener)
 	t.Cleanup(p.client.Close)
@@ -131,7 +132,7 @@ func TestSilentPeerFailsCallsButSlowHandlerDoesNot(t *testing.T) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(encodeFrame(frame{Message{1, 2, []byte("payload")}, frameMessage, 3}))
+	f.Add(encodeFrame(frame{Message{Method: 1, Tag: 2, Payload: []byte("payload")}, frameMessage, 3}))
 	f.Add(bytes.Repeat([]byte{0xff}, frameHeaderBytes))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := readFrame(bufio.NewReader(bytes.NewReader(data))); err == nil && !bytes.HasPrefix(data, encodeFrame(decoded)) {

@@ -21,6 +21,8 @@ var (
 	ErrNotLeader = fmt.Errorf("%w: replica is not the leader", ErrNotApplied)
 	// ErrOverloaded means that a bounded queue or the disk is full.
 	ErrOverloaded = fmt.Errorf("%w: overloaded", ErrNotApplied)
+	// ErrDeadlinePassed is the ErrOverloaded of a request that waited until its deadline.
+	ErrDeadlinePassed = fmt.Errorf("%w: the deadline of the request passed before it was started", ErrOverloaded)
 	// ErrTooLarge means that a command or payload exceeds MaxCommandBytes.
 	ErrTooLarge = fmt.Errorf("%w: size exceeds %d bytes", ErrNotApplied, MaxCommandBytes)
 )

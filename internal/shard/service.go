@@ -120,12 +120,15 @@ const FirstNodeMethod Method = 100
 // Request is one call or one-way message.
 type Request struct {
 	// Context is the leader context for a shard request, and the node's
-	// lifetime for a node request. It does not carry the caller's deadline.
+	// lifetime for a node request.
 	Context context.Context
 	From    NodeID
 	Method  Method
 	// Class is that of the caller's context (traffic.WithClass). The reply has the same.
 	Class traffic.Class
+	// Deadline is that of the caller's context (traffic.WithDeadline). A service that queues the request
+	// answers ErrDeadlinePassed after it.
+	Deadline traffic.Deadline
 	// Payload may be retained but not modified.
 	Payload []byte
 	// Reply must be called exactly once, from any goroutine. It does not block

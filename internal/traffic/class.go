@@ -1,4 +1,6 @@
-// Package traffic defines the classes of a node's traffic.
+// Package traffic has the classes and deadlines of requests, and the means to bound what is in flight:
+// Window is the one control law, and Link applies it to a network bottleneck. Package flowcontrol
+// states the model that they are part of.
 package traffic
 
 import "context"

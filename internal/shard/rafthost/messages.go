@@ -68,13 +68,6 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	}
 }
 
-func (r *replica) sendAppend(message *raftpb.Message) {
-	delete(r.emptyAppends, ReplicaID(message.GetTo()))
-	if !r.deferAppend(message) {
-		r.queueMessage(peer.LaneReplication, message)
-	}
-}
-
 func (r *replica) sendEmptyAppends() {
 	for _, message := range r.emptyAppends {
 		r.sendAppend(message)
@@ -103,43 +96,23 @@ func (h *Host) sendRaftFrame(key outboxKey, payload []byte) {
 	_ = h.config.Transport.Send(key.node, key.lane, peer.Message{Method: methodRaft, Payload: payload}) // Raft retransmits
 }
 
-// deferAppend passes an append to the log reader if it has uncached entries or
-// must stay behind an append that does. It reports whether it did.
-func (r *replica) deferAppend(message *raftpb.Message) bool {
-	h, to := r.host, ReplicaID(message.GetTo())
-	var uncached []uncachedEntry
+// listUncachedEntries also reports whether an entry was compacted since Raft built the append.
+func (r *replica) listUncachedEntries(message *raftpb.Message) (uncached []uncachedEntry, isCompacted bool) {
 	for _, entry := range message.Entries {
 		if !isPlaceholder(entry) {
 			continue
 		}
 		if entry.GetIndex() <= r.log.base.Index {
-			return true // compacted since Raft built the message
+			return nil, true
 		}
 		uncached = append(uncached, uncachedEntry{entry, *r.log.getEntry(entry.GetIndex())})
 	}
-	if len(uncached) == 0 && r.deferredAppendCounts[to] == 0 {
-		return false
-	}
-	if len(h.logReads) < cap(h.logReads) {
-		r.deferredAppendCounts[to]++
-		h.logReads <- r.buildLogRead(message, uncached)
-	}
-	return true
+	return uncached, false
 }
 
 type uncachedEntry struct {
 	entry    *raftpb.Entry
 	location logEntry
-}
-
-func (r *replica) buildLogRead(message *raftpb.Message, uncached []uncachedEntry) func() {
-	h, to := r.host, ReplicaID(message.GetTo())
-	return func() {
-		if h.loadEntries(uncached) {
-			h.sendRaftFrame(outboxKey{to.NodeID(), peer.LaneReplication}, appendRaftMessage(nil, r.id, message))
-		}
-		h.events.push(func() { r.deferredAppendCounts[to]-- })
-	}
 }
 
 // loadEntries replaces placeholders with data, and reports whether it succeeded.

@@ -47,7 +47,7 @@ type replica struct {
 	nextBatch               applyBatch // committed entries after dispatchedIndex
 	dispatchedIndex         uint64     // the last index passed to the applier
 	lastTickDispatchedIndex uint64
-	deferredAppendCounts    map[ReplicaID]int
+	catchUps                map[ReplicaID]*catchUp
 	// emptyAppends holds the latest append to each follower if it has no entries. No client waits
 	// for one, and the next append supersedes it, so it is sent only at a tick.
 	emptyAppends map[ReplicaID]*raftpb.Message
@@ -84,7 +84,7 @@ func (h *Host) addReplica(id shard.ID, state recoveredReplica) (*replica, error)
 	r := &replica{
 		host: h, id: id, logger: h.config.Logger.With("shard", id.String()), loggedState: state.loggedState,
 		applied: state.Applied, membership: state.Membership,
-		deferredAppendCounts: map[ReplicaID]int{}, emptyAppends: map[ReplicaID]*raftpb.Message{},
+		catchUps: map[ReplicaID]*catchUp{}, emptyAppends: map[ReplicaID]*raftpb.Message{},
 		createdTick: h.loop.tickCount, lastContactTick: h.loop.tickCount, replicatedIndex: state.log.base.Index,
 	}
 	r.service = factory(r, h.config.Router)

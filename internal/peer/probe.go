@@ -1,0 +1,107 @@
+package peer
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvel.example/korvel/internal/traffic"
+)
+
+const (
+	// methodProbe is answered with a probeReply.
+	methodProbe Method = math.MaxUint16
+	// maxReferencePeers is the number of peers over which the probes of the node's own link are spread,
+	// so that one slow or silent peer does not look like a full link.
+	maxReferencePeers = 4
+)
+
+type probeReply struct {
+	// Time is the peer's traffic.ReadClock.
+	Time time.Duration
+}
+
+// path is the way to one peer. Its link protects the bottleneck in front of that peer.
+type path struct {
+	transport         *Transport
+	node              NodeID
+	link              *traffic.Link
+	pendingProbeCount atomic.Int32
+
+	mutex     sync.Mutex
+	estimator traffic.DelayEstimator
+}
+
+func newPath(t *Transport, node NodeID) *path {
+	p := &path{transport: t, node: node}
+	p.link = traffic.NewLink(traffic.PeerLinkPolicy, func(probe traffic.Probe) { p.sendProbe(p.link, probe) })
+	return p
+}
+
+// sendProbe returns probe to link. Without a link it only measures the path.
+func (p *path) sendProbe(link *traffic.Link, probe traffic.Probe) {
+	p.pendingProbeCount.Add(1)
+	p.transport.Call(p.node, LaneControl, Message{Method: methodProbe}, func(payload []byte, err error) {
+		p.pendingProbeCount.Add(-1)
+		var reply probeReply
+		if err == nil {
+			_, err = binary.Decode(payload, binary.LittleEndian, &reply)
+		}
+		if err != nil {
+			if link != nil {
+				go link.DiscardProbe(probe) // Call may have failed on the goroutine of RequestWrite
+			}
+			return
+		}
+		delay := p.recordReply(probe, reply)
+		if link != nil {
+			link.AcknowledgeProbe(probe, delay)
+		}
+	})
+}
+
+func (p *path) recordReply(probe traffic.Probe, reply probeReply) (delay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.estimator.EstimateDelay(probe.SendTime, reply.Time, traffic.ReadClock())
+}
+
+func (t *Transport) handleProbe(_ NodeID, _ Message, reply ReplyFunc) {
+	reply(binary.Append(nil, binary.LittleEndian, probeReply{Time: traffic.ReadClock()}))
+}
+
+// GetLink returns the Link of everything that this node sends, to peers and to devices.
+func (t *Transport) GetLink() *traffic.Link { return t.link }
+
+// probeOwnLink sends probe to the reference peer that has the fewest unanswered probes.
+func (t *Transport) probeOwnLink(probe traffic.Probe) {
+	references := *t.references.Load()
+	if len(references) == 0 {
+		go t.link.DiscardProbe(probe)
+		return
+	}
+	best := references[rand.N(len(references))]
+	for _, p := range references {
+		if p.pendingProbeCount.Load() < best.pendingProbeCount.Load() {
+			best = p
+		}
+	}
+	best.sendProbe(t.link, probe)
+}
+
+// selectReferences draws the reference peers from those that the control lane hears, and measures their
+// paths, so that the delay of an empty queue is known before the link fills.
+func (t *Transport) selectReferences(connections []*connection) {
+	var references []*path
+	for _, index := range rand.Perm(len(connections)) {
+		c := connections[index]
+		if len(references) < maxReferencePeers && c.lane == LaneControl && c.isOutbound() && c.isHeard() {
+			references = append(references, c.path)
+			c.path.sendProbe(nil, traffic.Probe{SendTime: traffic.ReadClock()})
+		}
+	}
+	t.references.Store(&references)
+}

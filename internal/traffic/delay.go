@@ -1,0 +1,24 @@
+package traffic
+
+import "time"
+
+// DelayEstimator derives from probes how long they were queued on the way to one peer. The way back is
+// excluded, because its queue is the peer's to control. The clocks may differ in origin and rate.
+// The zero value is ready for use.
+type DelayEstimator struct {
+	hasSample    bool
+	minRoundTrip time.Duration
+	// baseTransit is the peer's clock at arrival minus the local clock at departure, with empty queues.
+	baseTransit time.Duration
+}
+
+// EstimateDelay returns the delay of a probe that the peer received at peerTime on its own clock.
+func (e *DelayEstimator) EstimateDelay(sendTime, peerTime, replyTime time.Duration) time.Duration {
+	roundTrip, transit := replyTime-sendTime, peerTime-sendTime
+	if !e.hasSample || roundTrip < e.minRoundTrip {
+		e.hasSample, e.minRoundTrip = true, roundTrip
+	}
+	// The delay lies between zero and that of both ways together. This also corrects drift and restarts.
+	e.baseTransit = min(max(e.baseTransit, transit-(roundTrip-e.minRoundTrip)), transit)
+	return transit - e.baseTransit
+}

@@ -1,0 +1,240 @@
+package traffic
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// probesPerWindow is the number of probes in flight on a full link.
+	probesPerWindow = 4
+	// While writes wait and nothing is acknowledged, a probe is repeated after a delay that doubles
+	// between these bounds.
+	minProbeRetryDelay, maxProbeRetryDelay = 5 * time.Millisecond, 200 * time.Millisecond
+)
+
+// Queue is a kind of write that waits for a Link. Control, Revocation and the Raft entries that a
+// quorum needs never wait.
+type Queue uint8
+
+// The queues.
+const (
+	// QueuePeer holds Interactive traffic between nodes.
+	QueuePeer Queue = iota
+	// QueueResponse holds large responses to devices.
+	QueueResponse
+	// QueuePush holds new records for devices.
+	QueuePush
+	// QueueCatchUp holds older records and lazy commits for devices.
+	QueueCatchUp
+	// QueueBulk holds Bulk traffic between nodes.
+	QueueBulk
+	// QueueCount is the number of queues.
+	QueueCount
+)
+
+// queueWeights are the shares of a full link among the queues that have waiting writes.
+var queueWeights = [QueueCount]float64{QueuePeer: 32, QueueResponse: 4, QueuePush: 12, QueueCatchUp: 2, QueueBulk: 2}
+
+// String returns the label of q in metrics.
+func (q Queue) String() string {
+	return [QueueCount]string{"peer", "response", "push", "catch_up", "bulk"}[q]
+}
+
+// The policies of the two bottlenecks between nodes. The delay to one peer includes that of the node's
+// own link, so its target is higher: otherwise pushes to devices would displace the traffic to peers.
+var (
+	NodeLinkPolicy = WindowPolicy{5 * time.Millisecond, 64 << 10, 1 << 20, 64 << 20}
+	PeerLinkPolicy = WindowPolicy{20 * time.Millisecond, 64 << 10, 1 << 20, 64 << 20}
+)
+
+// Probe marks a position in the bytes that a Link has granted.
+type Probe struct {
+	SendTime         time.Duration
+	offset, inFlight int64
+}
+
+// Link bounds the bytes in one first-in, first-out bottleneck outside the process, whichever sockets
+// they are written to. The backlog therefore stays in the process, where urgent traffic can pass it.
+//
+// A probe travels through the same bottleneck, so its reply acknowledges every byte granted before it.
+// A Link is safe for concurrent use. A nil Link grants every write.
+type Link struct {
+	sendProbe func(Probe)
+
+	mutex  sync.Mutex
+	window Window
+	// These are offsets in the sequence of granted bytes.
+	grantedOffset, probedOffset, acknowledgedOffset int64
+	queues                                          [QueueCount]writeQueue
+	waitingCount                                    int
+	// virtualTime is that of the queue that was served last.
+	virtualTime float64
+	retryTimer  *time.Timer
+	retryDelay  time.Duration
+}
+
+type writeQueue struct {
+	writes []waitingWrite
+	// virtualTime advances by the granted bytes divided by the queue's weight.
+	virtualTime float64
+}
+
+type waitingWrite struct {
+	byteCount   int
+	arrivalTime time.Duration
+	grant       func()
+}
+
+// NewLink returns a Link that calls sendProbe, which must not block, for each probe. The owner passes
+// the probe to AcknowledgeProbe or to DiscardProbe.
+func NewLink(policy WindowPolicy, sendProbe func(Probe)) *Link {
+	return &Link{window: NewWindow(policy), sendProbe: sendProbe}
+}
+
+// RequestWrite reports whether byteCount bytes may be written now. Otherwise the Link calls grant, which
+// must not block, once they may. grant never runs on the caller's goroutine during the call.
+func (l *Link) RequestWrite(queue Queue, byteCount int, grant func()) bool {
+	if l == nil {
+		return true
+	}
+	l.mutex.Lock()
+	defer l.unlockAndProbe(false)
+	if l.waitingCount == 0 && l.hasSpace() {
+		l.grantedOffset += int64(byteCount)
+		return true
+	}
+	q := &l.queues[queue]
+	q.virtualTime = max(q.virtualTime, l.virtualTime) // an idle queue saves no credit
+	q.writes = append(q.writes, waitingWrite{byteCount, ReadClock(), grant})
+	l.waitingCount++
+	if l.waitingCount == 1 {
+		l.scheduleRetry(minProbeRetryDelay)
+	}
+	return false
+}
+
+// CorrectWrite records that a granted write had extraBytes more than was requested, or fewer if negative.
+func (l *Link) CorrectWrite(queue Queue, extraBytes int) {
+	if l == nil || extraBytes == 0 {
+		return
+	}
+	l.mutex.Lock()
+	defer l.unlockAndProbe(false)
+	l.grantedOffset += int64(extraBytes)
+	if l.waitingCount > 0 {
+		l.queues[queue].virtualTime += float64(extraBytes) / queueWeights[queue]
+	}
+}
+
+// GetWriteSize returns the size to which a caller that can split its data should limit a write.
+func (l *Link) GetWriteSize() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return int(l.window.GetSize() / probesPerWindow)
+}
+
+// AcknowledgeProbe records that probe has passed the bottleneck, after waiting there for delay.
+func (l *Link) AcknowledgeProbe(probe Probe, delay time.Duration) {
+	l.mutex.Lock()
+	l.window.AddSample(Sample{SendTime: probe.SendTime, ReplyTime: ReadClock(), Delay: delay, InFlight: probe.inFlight})
+	l.mutex.Unlock()
+	l.DiscardProbe(probe)
+}
+
+// DiscardProbe releases the bytes before a probe that yields no measurement.
+func (l *Link) DiscardProbe(probe Probe) {
+	var grants []func()
+	l.mutex.Lock()
+	l.acknowledgedOffset = max(l.acknowledgedOffset, probe.offset)
+	for l.waitingCount > 0 && l.hasSpace() {
+		grants = append(grants, l.takeNextWrite())
+		if l.isProbeDue() {
+			next := l.takeProbe()
+			grants = append(grants, func() { l.sendProbe(next) })
+		}
+	}
+	if l.waitingCount > 0 && len(grants) > 0 {
+		l.scheduleRetry(max(minProbeRetryDelay, ReadClock()-probe.SendTime))
+	}
+	l.mutex.Unlock()
+	for _, grant := range grants {
+		grant()
+	}
+}
+
+func (l *Link) hasSpace() bool { return l.grantedOffset-l.acknowledgedOffset < l.window.GetSize() }
+
+func (l *Link) isProbeDue() bool {
+	return l.grantedOffset-l.probedOffset >= l.window.GetSize()/probesPerWindow
+}
+
+func (l *Link) takeNextWrite() (grant func()) {
+	var next *writeQueue
+	var weight float64
+	for index := range l.queues {
+		if q := &l.queues[index]; len(q.writes) > 0 && (next == nil || q.virtualTime < next.virtualTime) {
+			next, weight = q, queueWeights[index]
+		}
+	}
+	write := next.writes[0]
+	next.writes[0], next.writes = waitingWrite{}, next.writes[1:]
+	l.virtualTime = next.virtualTime
+	next.virtualTime += float64(write.byteCount) / weight
+	l.waitingCount--
+	l.grantedOffset += int64(write.byteCount)
+	return write.grant
+}
+
+func (l *Link) takeProbe() Probe {
+	l.probedOffset = l.grantedOffset
+	return Probe{ReadClock(), l.grantedOffset, l.grantedOffset - l.acknowledgedOffset}
+}
+
+func (l *Link) unlockAndProbe(isRetry bool) {
+	if !isRetry && !l.isProbeDue() {
+		l.mutex.Unlock()
+		return
+	}
+	probe := l.takeProbe()
+	l.mutex.Unlock()
+	l.sendProbe(probe)
+}
+
+func (l *Link) scheduleRetry(delay time.Duration) {
+	l.retryDelay = min(delay, maxProbeRetryDelay)
+	if l.retryTimer == nil {
+		l.retryTimer = time.AfterFunc(l.retryDelay, l.retryProbe)
+	} else {
+		l.retryTimer.Reset(l.retryDelay)
+	}
+}
+
+func (l *Link) retryProbe() {
+	l.mutex.Lock()
+	isStalled := l.waitingCount > 0
+	if isStalled {
+		l.scheduleRetry(2 * l.retryDelay)
+	}
+	l.unlockAndProbe(isStalled)
+}
+
+// LinkStatistics is the state of a Link.
+type LinkStatistics struct {
+	WindowBytes int64
+	// WaitDurations holds, for each Queue, how long its oldest write has waited.
+	WaitDurations [QueueCount]time.Duration
+}
+
+// GetStatistics returns the current state.
+func (l *Link) GetStatistics() LinkStatistics {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	statistics := LinkStatistics{WindowBytes: l.window.GetSize()}
+	for index, q := range l.queues {
+		if len(q.writes) > 0 {
+			statistics.WaitDurations[index] = ReadClock() - q.writes[0].arrivalTime
+		}
+	}
+	return statistics
+}

@@ -1,0 +1,110 @@
+package traffic
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A queue is standing if every sample of an interval shows it. An interval has at least this
+	// duration and number of samples, so neither a burst nor one late thread is taken for congestion.
+	minIntervalDuration = 50 * time.Millisecond
+	minIntervalSamples  = 4
+	// A window doubles in each round trip only after this many intervals without a standing queue.
+	slowStartIntervalCount = 16
+	// baseDelayDivisor is the inverse of the part of a foreign delay that one interval adds to the base.
+	baseDelayDivisor = 8
+)
+
+// WindowPolicy configures a Window. The sizes are in the unit of Sample.InFlight.
+type WindowPolicy struct {
+	// TargetDelay is the standing queue that the window permits.
+	TargetDelay                   time.Duration
+	MinSize, InitialSize, MaxSize int64
+}
+
+// Sample is the measurement of one probe or request.
+type Sample struct {
+	SendTime, ReplyTime time.Duration
+	// Delay includes the time in the controlled queue. Its minimum is taken for an empty queue.
+	Delay time.Duration
+	// InFlight is what the window held at SendTime.
+	InFlight int64
+}
+
+// Window computes how much may be in flight towards a bottleneck of unknown capacity, so that the
+// bottleneck is busy and its queue is near the target. It does no I/O and is not safe for concurrent use.
+//
+// By Little's law, a sample implies a rate of InFlight per round trip, and so the size at which the
+// queue would be at the target. The window rises to that size at once, and falls to it only after an
+// interval with a standing queue. A delay that remains at the minimum size has another cause, and
+// becomes part of the base delay.
+type Window struct {
+	policy    WindowPolicy
+	size      int64
+	baseDelay time.Duration
+	// decreaseTime excludes the samples that were sent under a larger size.
+	decreaseTime time.Duration
+	// cautiousIntervalCount counts down to the next slow start.
+	cautiousIntervalCount int
+	interval              windowInterval
+}
+
+type windowInterval struct {
+	startTime                 time.Duration
+	sampleCount               int
+	minDelay                  time.Duration
+	maxInFlight, maxIdealSize int64
+}
+
+// NewWindow returns a Window of policy.InitialSize.
+func NewWindow(policy WindowPolicy) Window {
+	return Window{policy: policy, size: policy.InitialSize, baseDelay: math.MaxInt64}
+}
+
+// GetSize returns the limit of what may be in flight.
+func (w *Window) GetSize() int64 { return w.size }
+
+// AddSample adapts the size.
+func (w *Window) AddSample(sample Sample) {
+	w.baseDelay = min(w.baseDelay, sample.Delay)
+	if sample.SendTime < w.decreaseTime {
+		return
+	}
+	target, delay := w.policy.TargetDelay, sample.Delay-w.baseDelay
+	roundTrip := max(sample.ReplyTime-sample.SendTime, delay, time.Microsecond)
+	gain := min(2, float64(roundTrip-delay+target)/float64(roundTrip))
+	if delay < target/4 && w.cautiousIntervalCount == 0 {
+		gain = 2
+	}
+	idealSize := int64(gain * float64(sample.InFlight))
+	if delay < target {
+		w.size = min(max(w.size, idealSize), 2*w.size, w.policy.MaxSize)
+	}
+	interval := &w.interval
+	if interval.sampleCount == 0 {
+		*interval = windowInterval{startTime: sample.ReplyTime, minDelay: delay}
+	}
+	interval.sampleCount++
+	interval.minDelay = min(interval.minDelay, delay)
+	interval.maxInFlight = max(interval.maxInFlight, sample.InFlight)
+	interval.maxIdealSize = max(interval.maxIdealSize, idealSize)
+	if interval.sampleCount >= minIntervalSamples && sample.ReplyTime-interval.startTime >= minIntervalDuration {
+		w.finishInterval(sample.ReplyTime)
+	}
+}
+
+func (w *Window) finishInterval(now time.Duration) {
+	switch interval := w.interval; {
+	case interval.minDelay <= w.policy.TargetDelay:
+		w.cautiousIntervalCount = max(0, w.cautiousIntervalCount-1)
+	case w.size == w.policy.MinSize:
+		w.baseDelay += interval.minDelay / baseDelayDivisor
+	default:
+		size := min(w.size, max(interval.maxIdealSize, min(w.size, interval.maxInFlight)/2))
+		// Larger windows give up a larger part, so those that share a bottleneck converge.
+		w.size = w.policy.MinSize + max(0, size-w.policy.MinSize)*15/16
+		w.decreaseTime, w.cautiousIntervalCount = now, slowStartIntervalCount
+	}
+	w.interval.sampleCount = 0
+}
