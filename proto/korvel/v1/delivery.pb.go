@@ -25,7 +25,8 @@ type ClientFrame struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Further requests: a ClientFrame of at most 128 KiB, without this field, as one Snappy block.
-	CompressedRequests []byte `protobuf:"bytes,2,opt,name=compressed_requests,json=compressedRequests,proto3" json:"compressed_requests,omitempty"`
+	CompressedRequests []byte           `protobuf:"bytes,2,opt,name=compressed_requests,json=compressedRequests,proto3" json:"compressed_requests,omitempty"`
+	Fragment           *RequestFragment `protobuf:"bytes,3,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -74,6 +75,76 @@ func (x *ClientFrame) GetCompressedRequests() []byte {
 	return nil
 }
 
+func (x *ClientFrame) GetFragment() *RequestFragment {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+// RequestFragment is the next part of one encoded Request. Sending a large request in parts lets urgent
+// ones pass it on a slow link. It requires Hello.accepts_fragments.
+type RequestFragment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position of data in the encoding. Zero discards an unfinished request.
+	Offset        uint32 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	IsLast        bool   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestFragment) Reset() {
+	*x = RequestFragment{}
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestFragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestFragment) ProtoMessage() {}
+
+func (x *RequestFragment) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestFragment.ProtoReflect.Descriptor instead.
+func (*RequestFragment) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RequestFragment) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *RequestFragment) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *RequestFragment) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 type ServerFrame struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Hello          *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
@@ -88,7 +159,7 @@ type ServerFrame struct {
 
 func (x *ServerFrame) Reset() {
 	*x = ServerFrame{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[1]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -100,7 +171,7 @@ func (x *ServerFrame) String() string {
 func (*ServerFrame) ProtoMessage() {}
 
 func (x *ServerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[1]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -113,7 +184,7 @@ func (x *ServerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerFrame.ProtoReflect.Descriptor instead.
 func (*ServerFrame) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{1}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ServerFrame) GetHello() *Hello {
@@ -168,7 +239,7 @@ type Isolation struct {
 
 func (x *Isolation) Reset() {
 	*x = Isolation{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +251,7 @@ func (x *Isolation) String() string {
 func (*Isolation) ProtoMessage() {}
 
 func (x *Isolation) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +264,7 @@ func (x *Isolation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Isolation.ProtoReflect.Descriptor instead.
 func (*Isolation) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{2}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{3}
 }
 
 type Hello struct {
@@ -203,14 +274,15 @@ type Hello struct {
 	// The Ed25519 keys that sign credentials.
 	IssuerKeys [][]byte `protobuf:"bytes,3,rep,name=issuer_keys,json=issuerKeys,proto3" json:"issuer_keys,omitempty"`
 	// The data of the external_senders extension that every outer group must have.
-	ExternalSenders []byte `protobuf:"bytes,4,opt,name=external_senders,json=externalSenders,proto3" json:"external_senders,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	ExternalSenders  []byte `protobuf:"bytes,4,opt,name=external_senders,json=externalSenders,proto3" json:"external_senders,omitempty"`
+	AcceptsFragments bool   `protobuf:"varint,15,opt,name=accepts_fragments,json=acceptsFragments,proto3" json:"accepts_fragments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +294,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +307,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{3}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Hello) GetChallenge() []byte {
@@ -266,6 +338,13 @@ func (x *Hello) GetExternalSenders() []byte {
 	return nil
 }
 
+func (x *Hello) GetAcceptsFragments() bool {
+	if x != nil {
+		return x.AcceptsFragments
+	}
+	return false
+}
+
 // SessionEnd reports that the service closed a session. After a retryable error, authenticate again.
 type SessionEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -277,7 +356,7 @@ type SessionEnd struct {
 
 func (x *SessionEnd) Reset() {
 	*x = SessionEnd{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +368,7 @@ func (x *SessionEnd) String() string {
 func (*SessionEnd) ProtoMessage() {}
 
 func (x *SessionEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +381,7 @@ func (x *SessionEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionEnd.ProtoReflect.Descriptor instead.
 func (*SessionEnd) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{4}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SessionEnd) GetSessionId() uint32 {
@@ -336,7 +415,7 @@ type AuthenticateRequest struct {
 
 func (x *AuthenticateRequest) Reset() {
 	*x = AuthenticateRequest{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +427,7 @@ func (x *AuthenticateRequest) String() string {
 func (*AuthenticateRequest) ProtoMessage() {}
 
 func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +440,7 @@ func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
 func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{5}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AuthenticateRequest) GetUser() string {
@@ -402,7 +481,7 @@ type AuthenticateResponse struct {
 
 func (x *AuthenticateResponse) Reset() {
 	*x = AuthenticateResponse{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +493,7 @@ func (x *AuthenticateResponse) String() string {
 func (*AuthenticateResponse) ProtoMessage() {}
 
 func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +506,7 @@ func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateResponse.ProtoReflect.Descriptor instead.
 func (*AuthenticateResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{6}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuthenticateResponse) GetState() Device_State {
@@ -452,7 +531,7 @@ type CloseSessionRequest struct {
 
 func (x *CloseSessionRequest) Reset() {
 	*x = CloseSessionRequest{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +543,7 @@ func (x *CloseSessionRequest) String() string {
 func (*CloseSessionRequest) ProtoMessage() {}
 
 func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +556,7 @@ func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionRequest.ProtoReflect.Descriptor instead.
 func (*CloseSessionRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{7}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{8}
 }
 
 // PingRequest is answered by the node itself and needs no session.
@@ -489,7 +568,7 @@ type PingRequest struct {
 
 func (x *PingRequest) Reset() {
 	*x = PingRequest{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +580,7 @@ func (x *PingRequest) String() string {
 func (*PingRequest) ProtoMessage() {}
 
 func (x *PingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +593,7 @@ func (x *PingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingRequest.ProtoReflect.Descriptor instead.
 func (*PingRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{8}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{9}
 }
 
 type Request struct {
@@ -523,6 +602,8 @@ type Request struct {
 	SessionId uint32                 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// Set in group requests, those numbered from 30 and send and commit.
 	GroupId []byte `protobuf:"bytes,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// If not zero, the service does not start the request later than this after receiving it.
+	TimeoutMs uint32 `protobuf:"varint,63,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_Send
@@ -564,7 +645,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +657,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +670,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{9}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Request) GetId() uint64 {
@@ -611,6 +692,13 @@ func (x *Request) GetGroupId() []byte {
 		return x.GroupId
 	}
 	return nil
+}
+
+func (x *Request) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -1139,7 +1227,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1239,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1252,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{10}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1481,10 +1569,15 @@ var File_proto_korvel_v1_delivery_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\n" +
-	"\x1eproto/korvel/v1/delivery.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"n\n" +
+	"\x1eproto/korvel/v1/delivery.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xa6\x01\n" +
 	"\vClientFrame\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.korvel.v1.RequestR\brequests\x12/\n" +
-	"\x13compressed_requests\x18\x02 \x01(\fR\x12compressedRequests\"\xd6\x02\n" +
+	"\x13compressed_requests\x18\x02 \x01(\fR\x12compressedRequests\x126\n" +
+	"\bfragment\x18\x03 \x01(\v2\x1a.korvel.v1.RequestFragmentR\bfragment\"V\n" +
+	"\x0fRequestFragment\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xd6\x02\n" +
 	"\vServerFrame\x12&\n" +
 	"\x05hello\x18\x01 \x01(\v2\x10.korvel.v1.HelloR\x05hello\x121\n" +
 	"\tresponses\x18\x02 \x03(\v2\x13.korvel.v1.ResponseR\tresponses\x12;\n" +
@@ -1492,13 +1585,14 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x0faccount_updates\x18\x04 \x03(\v2\x18.korvel.v1.AccountUpdateR\x0eaccountUpdates\x128\n" +
 	"\fsession_ends\x18\x05 \x03(\v2\x15.korvel.v1.SessionEndR\vsessionEnds\x122\n" +
 	"\tisolation\x18\x06 \x01(\v2\x14.korvel.v1.IsolationR\tisolation\"\v\n" +
-	"\tIsolation\"\x8a\x01\n" +
+	"\tIsolation\"\xb7\x01\n" +
 	"\x05Hello\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1f\n" +
 	"\vissuer_keys\x18\x03 \x03(\fR\n" +
 	"issuerKeys\x12)\n" +
-	"\x10external_senders\x18\x04 \x01(\fR\x0fexternalSenders\"S\n" +
+	"\x10external_senders\x18\x04 \x01(\fR\x0fexternalSenders\x12+\n" +
+	"\x11accepts_fragments\x18\x0f \x01(\bR\x10acceptsFragments\"S\n" +
 	"\n" +
 	"SessionEnd\x12\x1d\n" +
 	"\n" +
@@ -1514,12 +1608,14 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\"\x15\n" +
 	"\x13CloseSessionRequest\"\r\n" +
-	"\vPingRequest\"\x92\x11\n" +
+	"\vPingRequest\"\xb1\x11\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\rR\tsessionId\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\fR\agroupId\x12,\n" +
+	"\bgroup_id\x18\x03 \x01(\fR\agroupId\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18? \x01(\rR\ttimeoutMs\x12,\n" +
 	"\x04send\x18\x04 \x01(\v2\x16.korvel.v1.SendRequestH\x00R\x04send\x122\n" +
 	"\x06commit\x18\x05 \x01(\v2\x18.korvel.v1.CommitRequestH\x00R\x06commit\x12D\n" +
 	"\fauthenticate\x18\x06 \x01(\v2\x1e.korvel.v1.AuthenticateRequestH\x00R\fauthenticate\x12E\n" +
@@ -1598,138 +1694,140 @@ func file_proto_korvel_v1_delivery_proto_rawDescGZIP() []byte {
 	return file_proto_korvel_v1_delivery_proto_rawDescData
 }
 
-var file_proto_korvel_v1_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_proto_korvel_v1_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*ClientFrame)(nil),               // 0: korvel.v1.ClientFrame
-	(*ServerFrame)(nil),               // 1: korvel.v1.ServerFrame
-	(*Isolation)(nil),                 // 2: korvel.v1.Isolation
-	(*Hello)(nil),                     // 3: korvel.v1.Hello
-	(*SessionEnd)(nil),                // 4: korvel.v1.SessionEnd
-	(*AuthenticateRequest)(nil),       // 5: korvel.v1.AuthenticateRequest
-	(*AuthenticateResponse)(nil),      // 6: korvel.v1.AuthenticateResponse
-	(*CloseSessionRequest)(nil),       // 7: korvel.v1.CloseSessionRequest
-	(*PingRequest)(nil),               // 8: korvel.v1.PingRequest
-	(*Request)(nil),                   // 9: korvel.v1.Request
-	(*Response)(nil),                  // 10: korvel.v1.Response
-	(*GroupUpdate)(nil),               // 11: korvel.v1.GroupUpdate
-	(*AccountUpdate)(nil),             // 12: korvel.v1.AccountUpdate
-	(*Error)(nil),                     // 13: korvel.v1.Error
-	(Device_State)(0),                 // 14: korvel.v1.Device.State
-	(*SendRequest)(nil),               // 15: korvel.v1.SendRequest
-	(*CommitRequest)(nil),             // 16: korvel.v1.CommitRequest
-	(*SubscribeRequest)(nil),          // 17: korvel.v1.SubscribeRequest
-	(*EnrolRequest)(nil),              // 18: korvel.v1.EnrolRequest
-	(*RequestLinkRequest)(nil),        // 19: korvel.v1.RequestLinkRequest
-	(*GetLinkRequest)(nil),            // 20: korvel.v1.GetLinkRequest
-	(*InnerCommitRequest)(nil),        // 21: korvel.v1.InnerCommitRequest
-	(*InnerMessageRequest)(nil),       // 22: korvel.v1.InnerMessageRequest
-	(*GetInnerGroupRequest)(nil),      // 23: korvel.v1.GetInnerGroupRequest
-	(*SyncAccountRequest)(nil),        // 24: korvel.v1.SyncAccountRequest
-	(*RevokeRequest)(nil),             // 25: korvel.v1.RevokeRequest
-	(*GetRevocationRequest)(nil),      // 26: korvel.v1.GetRevocationRequest
-	(*ListDevicesRequest)(nil),        // 27: korvel.v1.ListDevicesRequest
-	(*ReserveGenerationsRequest)(nil), // 28: korvel.v1.ReserveGenerationsRequest
-	(*UploadKeyPackagesRequest)(nil),  // 29: korvel.v1.UploadKeyPackagesRequest
-	(*ClaimKeyPackageRequest)(nil),    // 30: korvel.v1.ClaimKeyPackageRequest
-	(*CountKeyPackagesRequest)(nil),   // 31: korvel.v1.CountKeyPackagesRequest
-	(*CreateGroupRequest)(nil),        // 32: korvel.v1.CreateGroupRequest
-	(*ProposeUpdateRequest)(nil),      // 33: korvel.v1.ProposeUpdateRequest
-	(*FetchRequest)(nil),              // 34: korvel.v1.FetchRequest
-	(*GetJoinRequest)(nil),            // 35: korvel.v1.GetJoinRequest
-	(*GetTreeRequest)(nil),            // 36: korvel.v1.GetTreeRequest
-	(*GetGroupInfoRequest)(nil),       // 37: korvel.v1.GetGroupInfoRequest
-	(*LeaveRequest)(nil),              // 38: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),       // 39: korvel.v1.CancelRejoinRequest
-	(*LeaseRepairRequest)(nil),        // 40: korvel.v1.LeaseRepairRequest
-	(*AwaitUnsealRequest)(nil),        // 41: korvel.v1.AwaitUnsealRequest
-	(*DepositEscrowRequest)(nil),      // 42: korvel.v1.DepositEscrowRequest
-	(*GetEscrowRequest)(nil),          // 43: korvel.v1.GetEscrowRequest
-	(*GenerationRange)(nil),           // 44: korvel.v1.GenerationRange
-	(*SendResponse)(nil),              // 45: korvel.v1.SendResponse
-	(*CommitResponse)(nil),            // 46: korvel.v1.CommitResponse
-	(*GetLinkResponse)(nil),           // 47: korvel.v1.GetLinkResponse
-	(*RevocationStatus)(nil),          // 48: korvel.v1.RevocationStatus
-	(*ListDevicesResponse)(nil),       // 49: korvel.v1.ListDevicesResponse
-	(*ClaimKeyPackageResponse)(nil),   // 50: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesResponse)(nil),  // 51: korvel.v1.CountKeyPackagesResponse
-	(*FetchResponse)(nil),             // 52: korvel.v1.FetchResponse
-	(*GetJoinResponse)(nil),           // 53: korvel.v1.GetJoinResponse
-	(*GetTreeResponse)(nil),           // 54: korvel.v1.GetTreeResponse
-	(*GetGroupInfoResponse)(nil),      // 55: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairResponse)(nil),       // 56: korvel.v1.LeaseRepairResponse
-	(*SubscribeResponse)(nil),         // 57: korvel.v1.SubscribeResponse
-	(*AwaitUnsealResponse)(nil),       // 58: korvel.v1.AwaitUnsealResponse
-	(*GetEscrowResponse)(nil),         // 59: korvel.v1.GetEscrowResponse
+	(*RequestFragment)(nil),           // 1: korvel.v1.RequestFragment
+	(*ServerFrame)(nil),               // 2: korvel.v1.ServerFrame
+	(*Isolation)(nil),                 // 3: korvel.v1.Isolation
+	(*Hello)(nil),                     // 4: korvel.v1.Hello
+	(*SessionEnd)(nil),                // 5: korvel.v1.SessionEnd
+	(*AuthenticateRequest)(nil),       // 6: korvel.v1.AuthenticateRequest
+	(*AuthenticateResponse)(nil),      // 7: korvel.v1.AuthenticateResponse
+	(*CloseSessionRequest)(nil),       // 8: korvel.v1.CloseSessionRequest
+	(*PingRequest)(nil),               // 9: korvel.v1.PingRequest
+	(*Request)(nil),                   // 10: korvel.v1.Request
+	(*Response)(nil),                  // 11: korvel.v1.Response
+	(*GroupUpdate)(nil),               // 12: korvel.v1.GroupUpdate
+	(*AccountUpdate)(nil),             // 13: korvel.v1.AccountUpdate
+	(*Error)(nil),                     // 14: korvel.v1.Error
+	(Device_State)(0),                 // 15: korvel.v1.Device.State
+	(*SendRequest)(nil),               // 16: korvel.v1.SendRequest
+	(*CommitRequest)(nil),             // 17: korvel.v1.CommitRequest
+	(*SubscribeRequest)(nil),          // 18: korvel.v1.SubscribeRequest
+	(*EnrolRequest)(nil),              // 19: korvel.v1.EnrolRequest
+	(*RequestLinkRequest)(nil),        // 20: korvel.v1.RequestLinkRequest
+	(*GetLinkRequest)(nil),            // 21: korvel.v1.GetLinkRequest
+	(*InnerCommitRequest)(nil),        // 22: korvel.v1.InnerCommitRequest
+	(*InnerMessageRequest)(nil),       // 23: korvel.v1.InnerMessageRequest
+	(*GetInnerGroupRequest)(nil),      // 24: korvel.v1.GetInnerGroupRequest
+	(*SyncAccountRequest)(nil),        // 25: korvel.v1.SyncAccountRequest
+	(*RevokeRequest)(nil),             // 26: korvel.v1.RevokeRequest
+	(*GetRevocationRequest)(nil),      // 27: korvel.v1.GetRevocationRequest
+	(*ListDevicesRequest)(nil),        // 28: korvel.v1.ListDevicesRequest
+	(*ReserveGenerationsRequest)(nil), // 29: korvel.v1.ReserveGenerationsRequest
+	(*UploadKeyPackagesRequest)(nil),  // 30: korvel.v1.UploadKeyPackagesRequest
+	(*ClaimKeyPackageRequest)(nil),    // 31: korvel.v1.ClaimKeyPackageRequest
+	(*CountKeyPackagesRequest)(nil),   // 32: korvel.v1.CountKeyPackagesRequest
+	(*CreateGroupRequest)(nil),        // 33: korvel.v1.CreateGroupRequest
+	(*ProposeUpdateRequest)(nil),      // 34: korvel.v1.ProposeUpdateRequest
+	(*FetchRequest)(nil),              // 35: korvel.v1.FetchRequest
+	(*GetJoinRequest)(nil),            // 36: korvel.v1.GetJoinRequest
+	(*GetTreeRequest)(nil),            // 37: korvel.v1.GetTreeRequest
+	(*GetGroupInfoRequest)(nil),       // 38: korvel.v1.GetGroupInfoRequest
+	(*LeaveRequest)(nil),              // 39: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),       // 40: korvel.v1.CancelRejoinRequest
+	(*LeaseRepairRequest)(nil),        // 41: korvel.v1.LeaseRepairRequest
+	(*AwaitUnsealRequest)(nil),        // 42: korvel.v1.AwaitUnsealRequest
+	(*DepositEscrowRequest)(nil),      // 43: korvel.v1.DepositEscrowRequest
+	(*GetEscrowRequest)(nil),          // 44: korvel.v1.GetEscrowRequest
+	(*GenerationRange)(nil),           // 45: korvel.v1.GenerationRange
+	(*SendResponse)(nil),              // 46: korvel.v1.SendResponse
+	(*CommitResponse)(nil),            // 47: korvel.v1.CommitResponse
+	(*GetLinkResponse)(nil),           // 48: korvel.v1.GetLinkResponse
+	(*RevocationStatus)(nil),          // 49: korvel.v1.RevocationStatus
+	(*ListDevicesResponse)(nil),       // 50: korvel.v1.ListDevicesResponse
+	(*ClaimKeyPackageResponse)(nil),   // 51: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesResponse)(nil),  // 52: korvel.v1.CountKeyPackagesResponse
+	(*FetchResponse)(nil),             // 53: korvel.v1.FetchResponse
+	(*GetJoinResponse)(nil),           // 54: korvel.v1.GetJoinResponse
+	(*GetTreeResponse)(nil),           // 55: korvel.v1.GetTreeResponse
+	(*GetGroupInfoResponse)(nil),      // 56: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairResponse)(nil),       // 57: korvel.v1.LeaseRepairResponse
+	(*SubscribeResponse)(nil),         // 58: korvel.v1.SubscribeResponse
+	(*AwaitUnsealResponse)(nil),       // 59: korvel.v1.AwaitUnsealResponse
+	(*GetEscrowResponse)(nil),         // 60: korvel.v1.GetEscrowResponse
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
-	9,  // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
-	3,  // 1: korvel.v1.ServerFrame.hello:type_name -> korvel.v1.Hello
-	10, // 2: korvel.v1.ServerFrame.responses:type_name -> korvel.v1.Response
-	11, // 3: korvel.v1.ServerFrame.group_updates:type_name -> korvel.v1.GroupUpdate
-	12, // 4: korvel.v1.ServerFrame.account_updates:type_name -> korvel.v1.AccountUpdate
-	4,  // 5: korvel.v1.ServerFrame.session_ends:type_name -> korvel.v1.SessionEnd
-	2,  // 6: korvel.v1.ServerFrame.isolation:type_name -> korvel.v1.Isolation
-	13, // 7: korvel.v1.SessionEnd.error:type_name -> korvel.v1.Error
-	14, // 8: korvel.v1.AuthenticateResponse.state:type_name -> korvel.v1.Device.State
-	15, // 9: korvel.v1.Request.send:type_name -> korvel.v1.SendRequest
-	16, // 10: korvel.v1.Request.commit:type_name -> korvel.v1.CommitRequest
-	5,  // 11: korvel.v1.Request.authenticate:type_name -> korvel.v1.AuthenticateRequest
-	7,  // 12: korvel.v1.Request.close_session:type_name -> korvel.v1.CloseSessionRequest
-	17, // 13: korvel.v1.Request.subscribe:type_name -> korvel.v1.SubscribeRequest
-	8,  // 14: korvel.v1.Request.ping:type_name -> korvel.v1.PingRequest
-	18, // 15: korvel.v1.Request.enrol:type_name -> korvel.v1.EnrolRequest
-	19, // 16: korvel.v1.Request.request_link:type_name -> korvel.v1.RequestLinkRequest
-	20, // 17: korvel.v1.Request.get_link:type_name -> korvel.v1.GetLinkRequest
-	21, // 18: korvel.v1.Request.inner_commit:type_name -> korvel.v1.InnerCommitRequest
-	22, // 19: korvel.v1.Request.inner_message:type_name -> korvel.v1.InnerMessageRequest
-	23, // 20: korvel.v1.Request.get_inner_group:type_name -> korvel.v1.GetInnerGroupRequest
-	24, // 21: korvel.v1.Request.sync_account:type_name -> korvel.v1.SyncAccountRequest
-	25, // 22: korvel.v1.Request.revoke:type_name -> korvel.v1.RevokeRequest
-	26, // 23: korvel.v1.Request.get_revocation:type_name -> korvel.v1.GetRevocationRequest
-	27, // 24: korvel.v1.Request.list_devices:type_name -> korvel.v1.ListDevicesRequest
-	28, // 25: korvel.v1.Request.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
-	29, // 26: korvel.v1.Request.upload_key_packages:type_name -> korvel.v1.UploadKeyPackagesRequest
-	30, // 27: korvel.v1.Request.claim_key_package:type_name -> korvel.v1.ClaimKeyPackageRequest
-	31, // 28: korvel.v1.Request.count_key_packages:type_name -> korvel.v1.CountKeyPackagesRequest
-	32, // 29: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
-	33, // 30: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
-	34, // 31: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
-	35, // 32: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
-	36, // 33: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
-	37, // 34: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
-	38, // 35: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
-	39, // 36: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	40, // 37: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
-	41, // 38: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
-	42, // 39: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
-	43, // 40: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
-	44, // 41: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	13, // 42: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	45, // 43: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	46, // 44: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	6,  // 45: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	12, // 46: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	47, // 47: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	48, // 48: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	49, // 49: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	44, // 50: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	50, // 51: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	51, // 52: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	52, // 53: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	53, // 54: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	54, // 55: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	55, // 56: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	56, // 57: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
-	57, // 58: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
-	58, // 59: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
-	59, // 60: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
-	0,  // 61: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
-	1,  // 62: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
-	62, // [62:63] is the sub-list for method output_type
-	61, // [61:62] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	10, // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
+	1,  // 1: korvel.v1.ClientFrame.fragment:type_name -> korvel.v1.RequestFragment
+	4,  // 2: korvel.v1.ServerFrame.hello:type_name -> korvel.v1.Hello
+	11, // 3: korvel.v1.ServerFrame.responses:type_name -> korvel.v1.Response
+	12, // 4: korvel.v1.ServerFrame.group_updates:type_name -> korvel.v1.GroupUpdate
+	13, // 5: korvel.v1.ServerFrame.account_updates:type_name -> korvel.v1.AccountUpdate
+	5,  // 6: korvel.v1.ServerFrame.session_ends:type_name -> korvel.v1.SessionEnd
+	3,  // 7: korvel.v1.ServerFrame.isolation:type_name -> korvel.v1.Isolation
+	14, // 8: korvel.v1.SessionEnd.error:type_name -> korvel.v1.Error
+	15, // 9: korvel.v1.AuthenticateResponse.state:type_name -> korvel.v1.Device.State
+	16, // 10: korvel.v1.Request.send:type_name -> korvel.v1.SendRequest
+	17, // 11: korvel.v1.Request.commit:type_name -> korvel.v1.CommitRequest
+	6,  // 12: korvel.v1.Request.authenticate:type_name -> korvel.v1.AuthenticateRequest
+	8,  // 13: korvel.v1.Request.close_session:type_name -> korvel.v1.CloseSessionRequest
+	18, // 14: korvel.v1.Request.subscribe:type_name -> korvel.v1.SubscribeRequest
+	9,  // 15: korvel.v1.Request.ping:type_name -> korvel.v1.PingRequest
+	19, // 16: korvel.v1.Request.enrol:type_name -> korvel.v1.EnrolRequest
+	20, // 17: korvel.v1.Request.request_link:type_name -> korvel.v1.RequestLinkRequest
+	21, // 18: korvel.v1.Request.get_link:type_name -> korvel.v1.GetLinkRequest
+	22, // 19: korvel.v1.Request.inner_commit:type_name -> korvel.v1.InnerCommitRequest
+	23, // 20: korvel.v1.Request.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	24, // 21: korvel.v1.Request.get_inner_group:type_name -> korvel.v1.GetInnerGroupRequest
+	25, // 22: korvel.v1.Request.sync_account:type_name -> korvel.v1.SyncAccountRequest
+	26, // 23: korvel.v1.Request.revoke:type_name -> korvel.v1.RevokeRequest
+	27, // 24: korvel.v1.Request.get_revocation:type_name -> korvel.v1.GetRevocationRequest
+	28, // 25: korvel.v1.Request.list_devices:type_name -> korvel.v1.ListDevicesRequest
+	29, // 26: korvel.v1.Request.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	30, // 27: korvel.v1.Request.upload_key_packages:type_name -> korvel.v1.UploadKeyPackagesRequest
+	31, // 28: korvel.v1.Request.claim_key_package:type_name -> korvel.v1.ClaimKeyPackageRequest
+	32, // 29: korvel.v1.Request.count_key_packages:type_name -> korvel.v1.CountKeyPackagesRequest
+	33, // 30: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
+	34, // 31: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
+	35, // 32: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
+	36, // 33: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
+	37, // 34: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
+	38, // 35: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
+	39, // 36: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
+	40, // 37: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	41, // 38: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
+	42, // 39: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
+	43, // 40: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
+	44, // 41: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
+	45, // 42: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	14, // 43: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	46, // 44: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	47, // 45: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	7,  // 46: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	13, // 47: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	48, // 48: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	49, // 49: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	50, // 50: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	45, // 51: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	51, // 52: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	52, // 53: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	53, // 54: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	54, // 55: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	55, // 56: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	56, // 57: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	57, // 58: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
+	58, // 59: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
+	59, // 60: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
+	60, // 61: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
+	0,  // 62: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
+	2,  // 63: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
+	63, // [63:64] is the sub-list for method output_type
+	62, // [62:63] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -1740,7 +1838,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 	file_proto_korvel_v1_account_proto_init()
 	file_proto_korvel_v1_error_proto_init()
 	file_proto_korvel_v1_group_proto_init()
-	file_proto_korvel_v1_delivery_proto_msgTypes[9].OneofWrappers = []any{
+	file_proto_korvel_v1_delivery_proto_msgTypes[10].OneofWrappers = []any{
 		(*Request_Send)(nil),
 		(*Request_Commit)(nil),
 		(*Request_Authenticate)(nil),
@@ -1774,7 +1872,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_DepositEscrow)(nil),
 		(*Request_GetEscrow)(nil),
 	}
-	file_proto_korvel_v1_delivery_proto_msgTypes[10].OneofWrappers = []any{
+	file_proto_korvel_v1_delivery_proto_msgTypes[11].OneofWrappers = []any{
 		(*Response_Error)(nil),
 		(*Response_Send)(nil),
 		(*Response_Commit)(nil),
@@ -1801,7 +1899,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_delivery_proto_rawDesc), len(file_proto_korvel_v1_delivery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
