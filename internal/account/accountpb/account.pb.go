@@ -33,8 +33,11 @@ type ShardState struct {
 	LeaseCursor     uint64 `protobuf:"varint,2,opt,name=lease_cursor,json=leaseCursor,proto3" json:"lease_cursor,omitempty"`
 	ConfirmedCursor uint64 `protobuf:"varint,3,opt,name=confirmed_cursor,json=confirmedCursor,proto3" json:"confirmed_cursor,omitempty"`
 	AuditCount      uint64 `protobuf:"varint,4,opt,name=audit_count,json=auditCount,proto3" json:"audit_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The incarnation of the cluster's latest restore, and of the latest that rolled this shard back.
+	Incarnation         uint64 `protobuf:"varint,14,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RollbackIncarnation uint64 `protobuf:"varint,15,opt,name=rollback_incarnation,json=rollbackIncarnation,proto3" json:"rollback_incarnation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -95,6 +98,20 @@ func (x *ShardState) GetAuditCount() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ShardState) GetRollbackIncarnation() uint64 {
+	if x != nil {
+		return x.RollbackIncarnation
+	}
+	return 0
+}
+
 // Account holds what most commands need. Its size does not depend on the number of groups.
 type Account struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -135,6 +152,10 @@ type Account struct {
 	Seals []*SealProgress `protobuf:"bytes,23,rep,name=seals,proto3" json:"seals,omitempty"`
 	// Some group has evicted the user, and may encrypt to the keys of the user's devices.
 	HasBeenEvicted bool `protobuf:"varint,24,opt,name=has_been_evicted,json=hasBeenEvicted,proto3" json:"has_been_evicted,omitempty"`
+	// A rollback has lost the generation counters and used KeyPackages of lower credential epochs.
+	MinCredentialEpoch uint64 `protobuf:"varint,50,opt,name=min_credential_epoch,json=minCredentialEpoch,proto3" json:"min_credential_epoch,omitempty"`
+	// The time at which a restore last reopened a revocation.
+	ReopenedUnixMs int64 `protobuf:"varint,51,opt,name=reopened_unix_ms,json=reopenedUnixMs,proto3" json:"reopened_unix_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -342,6 +363,20 @@ func (x *Account) GetHasBeenEvicted() bool {
 		return x.HasBeenEvicted
 	}
 	return false
+}
+
+func (x *Account) GetMinCredentialEpoch() uint64 {
+	if x != nil {
+		return x.MinCredentialEpoch
+	}
+	return 0
+}
+
+func (x *Account) GetReopenedUnixMs() int64 {
+	if x != nil {
+		return x.ReopenedUnixMs
+	}
+	return 0
 }
 
 // SealProgress states that all group shards but those listed enforce revocation_count (P8).
@@ -916,6 +951,8 @@ type Command struct {
 	//	*Command_RecordEviction
 	//	*Command_ExpireRows
 	//	*Command_ChangeLeaseHolders
+	//	*Command_Restore
+	//	*Command_Replay
 	//	*Command_RecordSeal
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -1115,6 +1152,24 @@ func (x *Command) GetChangeLeaseHolders() *ChangeLeaseHolders {
 	return nil
 }
 
+func (x *Command) GetRestore() *servicepb.RestoreStep {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReplay() *Replay {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Replay); ok {
+			return x.Replay
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRecordSeal() *SealProgress {
 	if x != nil {
 		if x, ok := x.Body.(*Command_RecordSeal); ok {
@@ -1188,6 +1243,14 @@ type Command_ChangeLeaseHolders struct {
 	ChangeLeaseHolders *ChangeLeaseHolders `protobuf:"bytes,18,opt,name=change_lease_holders,json=changeLeaseHolders,proto3,oneof"`
 }
 
+type Command_Restore struct {
+	Restore *servicepb.RestoreStep `protobuf:"bytes,50,opt,name=restore,proto3,oneof"`
+}
+
+type Command_Replay struct {
+	Replay *Replay `protobuf:"bytes,51,opt,name=replay,proto3,oneof"`
+}
+
 type Command_RecordSeal struct {
 	RecordSeal *SealProgress `protobuf:"bytes,19,opt,name=record_seal,json=recordSeal,proto3,oneof"`
 }
@@ -1221,6 +1284,10 @@ func (*Command_RecordEviction) isCommand_Body() {}
 func (*Command_ExpireRows) isCommand_Body() {}
 
 func (*Command_ChangeLeaseHolders) isCommand_Body() {}
+
+func (*Command_Restore) isCommand_Body() {}
+
+func (*Command_Replay) isCommand_Body() {}
 
 func (*Command_RecordSeal) isCommand_Body() {}
 
@@ -1879,6 +1946,69 @@ func (*ExpireRows) Descriptor() ([]byte, []int) {
 	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{22}
 }
 
+// Replay is a ledger entry: a command, and the state in which it left the account of user.
+type Replay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// Absent if a restore revoked all devices.
+	Command *Command `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	// Only the fields that decide who has access.
+	Outcome       *Account `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replay) Reset() {
+	*x = Replay{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replay) ProtoMessage() {}
+
+func (x *Replay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replay.ProtoReflect.Descriptor instead.
+func (*Replay) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Replay) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Replay) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *Replay) GetOutcome() *Account {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
 type SealProgress_Shard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1889,7 +2019,7 @@ type SealProgress_Shard struct {
 
 func (x *SealProgress_Shard) Reset() {
 	*x = SealProgress_Shard{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2031,7 @@ func (x *SealProgress_Shard) String() string {
 func (*SealProgress_Shard) ProtoMessage() {}
 
 func (x *SealProgress_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2071,7 @@ type Upload_Entry struct {
 
 func (x *Upload_Entry) Reset() {
 	*x = Upload_Entry{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2083,7 @@ func (x *Upload_Entry) String() string {
 func (*Upload_Entry) ProtoMessage() {}
 
 func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,14 +2117,16 @@ var File_internal_account_accountpb_account_proto protoreflect.FileDescriptor
 
 const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
-	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\"\xa2\x01\n" +
+	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\"\xf7\x01\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\flease_cursor\x18\x02 \x01(\x04R\vleaseCursor\x12)\n" +
 	"\x10confirmed_cursor\x18\x03 \x01(\x04R\x0fconfirmedCursor\x12\x1f\n" +
 	"\vaudit_count\x18\x04 \x01(\x04R\n" +
-	"auditCount\"\xc1\b\n" +
+	"auditCount\x12 \n" +
+	"\vincarnation\x18\x0e \x01(\x04R\vincarnation\x121\n" +
+	"\x14rollback_incarnation\x18\x0f \x01(\x04R\x13rollbackIncarnation\"\x9d\t\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
 	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12%\n" +
@@ -2023,7 +2155,9 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x16deleted_expiry_unix_ms\x18\x15 \x01(\x03R\x13deletedExpiryUnixMs\x12?\n" +
 	"\x1clast_resort_credential_epoch\x18\x16 \x01(\x04R\x19lastResortCredentialEpoch\x122\n" +
 	"\x05seals\x18\x17 \x03(\v2\x1c.korvel.account.SealProgressR\x05seals\x12(\n" +
-	"\x10has_been_evicted\x18\x18 \x01(\bR\x0ehasBeenEvicted\"\xc0\x01\n" +
+	"\x10has_been_evicted\x18\x18 \x01(\bR\x0ehasBeenEvicted\x120\n" +
+	"\x14min_credential_epoch\x182 \x01(\x04R\x12minCredentialEpoch\x12(\n" +
+	"\x10reopened_unix_ms\x183 \x01(\x03R\x0ereopenedUnixMs\"\xc0\x01\n" +
 	"\fSealProgress\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12K\n" +
 	"\x0funsealed_shards\x18\x02 \x03(\v2\".korvel.account.SealProgress.ShardR\x0eunsealedShards\x1a8\n" +
@@ -2070,7 +2204,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vlinking_key\x18\x03 \x01(\fR\n" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
-	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\"\xa8\t\n" +
+	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\"\x93\n" +
+	"\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -2093,7 +2228,9 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x0frecord_eviction\x18\x10 \x01(\v2\x1e.korvel.account.RecordEvictionH\x00R\x0erecordEviction\x12=\n" +
 	"\vexpire_rows\x18\x11 \x01(\v2\x1a.korvel.account.ExpireRowsH\x00R\n" +
 	"expireRows\x12V\n" +
-	"\x14change_lease_holders\x18\x12 \x01(\v2\".korvel.account.ChangeLeaseHoldersH\x00R\x12changeLeaseHolders\x12?\n" +
+	"\x14change_lease_holders\x18\x12 \x01(\v2\".korvel.account.ChangeLeaseHoldersH\x00R\x12changeLeaseHolders\x127\n" +
+	"\arestore\x182 \x01(\v2\x1b.korvel.service.RestoreStepH\x00R\arestore\x120\n" +
+	"\x06replay\x183 \x01(\v2\x16.korvel.account.ReplayH\x00R\x06replay\x12?\n" +
 	"\vrecord_seal\x18\x13 \x01(\v2\x1c.korvel.account.SealProgressH\x00R\n" +
 	"recordSealB\x06\n" +
 	"\x04body\"\xd2\x02\n" +
@@ -2150,7 +2287,11 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12 \n" +
 	"\vdeactivated\x18\x03 \x01(\bR\vdeactivated\"\f\n" +
 	"\n" +
-	"ExpireRowsB2Z0korvel.example/korvel/internal/account/accountpbb\x06proto3"
+	"ExpireRows\"\x82\x01\n" +
+	"\x06Replay\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x121\n" +
+	"\acommand\x18\x02 \x01(\v2\x17.korvel.account.CommandR\acommand\x121\n" +
+	"\aoutcome\x18\x03 \x01(\v2\x17.korvel.account.AccountR\aoutcomeB2Z0korvel.example/korvel/internal/account/accountpbb\x06proto3"
 
 var (
 	file_internal_account_accountpb_account_proto_rawDescOnce sync.Once
@@ -2164,7 +2305,7 @@ func file_internal_account_accountpb_account_proto_rawDescGZIP() []byte {
 	return file_internal_account_accountpb_account_proto_rawDescData
 }
 
-var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*ShardState)(nil),                   // 0: korvel.account.ShardState
 	(*Account)(nil),                      // 1: korvel.account.Account
@@ -2189,62 +2330,68 @@ var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*ChangeLeaseHolders)(nil),           // 20: korvel.account.ChangeLeaseHolders
 	(*RecordEviction)(nil),               // 21: korvel.account.RecordEviction
 	(*ExpireRows)(nil),                   // 22: korvel.account.ExpireRows
-	(*SealProgress_Shard)(nil),           // 23: korvel.account.SealProgress.Shard
-	(*Upload_Entry)(nil),                 // 24: korvel.account.Upload.Entry
-	(*v1.RevocationStatus)(nil),          // 25: korvel.v1.RevocationStatus
-	(*v1.Device)(nil),                    // 26: korvel.v1.Device
-	(*v1.Membership)(nil),                // 27: korvel.v1.Membership
-	(*servicepb.PrepareJoin)(nil),        // 28: korvel.service.PrepareJoin
-	(*servicepb.JoinAttempt)(nil),        // 29: korvel.service.JoinAttempt
-	(*servicepb.Caller)(nil),             // 30: korvel.service.Caller
-	(*v1.InnerMessageRequest)(nil),       // 31: korvel.v1.InnerMessageRequest
-	(*v1.ReserveGenerationsRequest)(nil), // 32: korvel.v1.ReserveGenerationsRequest
-	(*v1.ClaimKeyPackageRequest)(nil),    // 33: korvel.v1.ClaimKeyPackageRequest
-	(*servicepb.PrepareJoinRequest)(nil), // 34: korvel.service.PrepareJoinRequest
-	(*servicepb.MembershipReports)(nil),  // 35: korvel.service.MembershipReports
-	(*v1.GetLinkResponse)(nil),           // 36: korvel.v1.GetLinkResponse
+	(*Replay)(nil),                       // 23: korvel.account.Replay
+	(*SealProgress_Shard)(nil),           // 24: korvel.account.SealProgress.Shard
+	(*Upload_Entry)(nil),                 // 25: korvel.account.Upload.Entry
+	(*v1.RevocationStatus)(nil),          // 26: korvel.v1.RevocationStatus
+	(*v1.Device)(nil),                    // 27: korvel.v1.Device
+	(*v1.Membership)(nil),                // 28: korvel.v1.Membership
+	(*servicepb.PrepareJoin)(nil),        // 29: korvel.service.PrepareJoin
+	(*servicepb.JoinAttempt)(nil),        // 30: korvel.service.JoinAttempt
+	(*servicepb.Caller)(nil),             // 31: korvel.service.Caller
+	(*v1.InnerMessageRequest)(nil),       // 32: korvel.v1.InnerMessageRequest
+	(*v1.ReserveGenerationsRequest)(nil), // 33: korvel.v1.ReserveGenerationsRequest
+	(*v1.ClaimKeyPackageRequest)(nil),    // 34: korvel.v1.ClaimKeyPackageRequest
+	(*servicepb.PrepareJoinRequest)(nil), // 35: korvel.service.PrepareJoinRequest
+	(*servicepb.MembershipReports)(nil),  // 36: korvel.service.MembershipReports
+	(*servicepb.RestoreStep)(nil),        // 37: korvel.service.RestoreStep
+	(*v1.GetLinkResponse)(nil),           // 38: korvel.v1.GetLinkResponse
 }
 var file_internal_account_accountpb_account_proto_depIdxs = []int32{
 	3,  // 0: korvel.account.Account.leaves:type_name -> korvel.account.Bucket
 	3,  // 1: korvel.account.Account.intents:type_name -> korvel.account.Bucket
-	25, // 2: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
+	26, // 2: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
 	2,  // 3: korvel.account.Account.seals:type_name -> korvel.account.SealProgress
-	23, // 4: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
-	26, // 5: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
-	25, // 6: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
-	27, // 7: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
-	28, // 8: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
-	29, // 9: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
+	24, // 4: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
+	27, // 5: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
+	26, // 6: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
+	28, // 7: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
+	29, // 8: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
+	30, // 9: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
 	7,  // 10: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
-	30, // 11: korvel.account.Command.caller:type_name -> korvel.service.Caller
+	31, // 11: korvel.account.Command.caller:type_name -> korvel.service.Caller
 	13, // 12: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
 	14, // 13: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
 	12, // 14: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
-	31, // 15: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	32, // 15: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
 	15, // 16: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
 	16, // 17: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
-	32, // 18: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	33, // 18: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
 	17, // 19: korvel.account.Command.upload:type_name -> korvel.account.Upload
-	33, // 20: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
-	34, // 21: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
-	35, // 22: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
+	34, // 20: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
+	35, // 21: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
+	36, // 22: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
 	18, // 23: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
 	21, // 24: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
 	22, // 25: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
 	20, // 26: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
-	2,  // 27: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
-	5,  // 28: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	36, // 29: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	12, // 30: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	12, // 31: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	24, // 32: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	19, // 33: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	9,  // 34: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	37, // 27: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
+	23, // 28: korvel.account.Command.replay:type_name -> korvel.account.Replay
+	2,  // 29: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
+	5,  // 30: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	38, // 31: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	12, // 32: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	12, // 33: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	25, // 34: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	19, // 35: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	11, // 36: korvel.account.Replay.command:type_name -> korvel.account.Command
+	1,  // 37: korvel.account.Replay.outcome:type_name -> korvel.account.Account
+	9,  // 38: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_account_accountpb_account_proto_init() }
@@ -2268,6 +2415,8 @@ func file_internal_account_accountpb_account_proto_init() {
 		(*Command_RecordEviction)(nil),
 		(*Command_ExpireRows)(nil),
 		(*Command_ChangeLeaseHolders)(nil),
+		(*Command_Restore)(nil),
+		(*Command_Replay)(nil),
 		(*Command_RecordSeal)(nil),
 	}
 	type x struct{}
@@ -2276,7 +2425,7 @@ func file_internal_account_accountpb_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_account_accountpb_account_proto_rawDesc), len(file_internal_account_accountpb_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,8 +49,10 @@ type Group struct {
 	RecipientsVersion uint64 `protobuf:"varint,13,opt,name=recipients_version,json=recipientsVersion,proto3" json:"recipients_version,omitempty"`
 	// The highest epoch that has had an Escrow.
 	LastEscrowEpoch uint64 `protobuf:"varint,14,opt,name=last_escrow_epoch,json=lastEscrowEpoch,proto3" json:"last_escrow_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set from a restore until a member has rebuilt the group.
+	Rebuild       *Rebuild `protobuf:"bytes,30,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -181,6 +183,76 @@ func (x *Group) GetLastEscrowEpoch() uint64 {
 	return 0
 }
 
+func (x *Group) GetRebuild() *Rebuild {
+	if x != nil {
+		return x.Rebuild
+	}
+	return nil
+}
+
+// Rebuild is what a restored group needs before it accepts a message.
+type Rebuild struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sequence and epoch of the RESTORE record.
+	RestoreSequence uint64 `protobuf:"varint,1,opt,name=restore_sequence,json=restoreSequence,proto3" json:"restore_sequence,omitempty"`
+	Epoch           uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The users who are removed but still have a leaf.
+	RemovedUsers  []string `protobuf:"bytes,3,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rebuild) Reset() {
+	*x = Rebuild{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rebuild) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rebuild) ProtoMessage() {}
+
+func (x *Rebuild) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
+func (*Rebuild) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Rebuild) GetRestoreSequence() uint64 {
+	if x != nil {
+		return x.RestoreSequence
+	}
+	return 0
+}
+
+func (x *Rebuild) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Rebuild) GetRemovedUsers() []string {
+	if x != nil {
+		return x.RemovedUsers
+	}
+	return nil
+}
+
 // Epoch is the row of one epoch of a group. Its tree is a separate row.
 type Epoch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -199,7 +271,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[1]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +283,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[1]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +296,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{1}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Epoch) GetSequence() uint64 {
@@ -283,7 +355,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[2]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +367,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[2]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +380,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{2}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Span) GetFirstSequence() uint64 {
@@ -356,7 +428,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[3]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +440,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[3]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +453,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{3}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Member) GetState() v1.Membership_State {
@@ -443,7 +515,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[4]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +527,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[4]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +540,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{4}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Join) GetSequence() uint64 {
@@ -523,7 +595,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +607,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +620,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{5}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Removal) GetUser() string {
@@ -597,7 +669,7 @@ type Minimum struct {
 
 func (x *Minimum) Reset() {
 	*x = Minimum{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +681,7 @@ func (x *Minimum) String() string {
 func (*Minimum) ProtoMessage() {}
 
 func (x *Minimum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +694,7 @@ func (x *Minimum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Minimum.ProtoReflect.Descriptor instead.
 func (*Minimum) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{6}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Minimum) GetRevocationCount() uint64 {
@@ -654,7 +726,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +738,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +751,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{7}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Escrow) GetClock() uint32 {
@@ -719,14 +791,16 @@ type Counters struct {
 	LastOutboxId      uint64 `protobuf:"varint,2,opt,name=last_outbox_id,json=lastOutboxId,proto3" json:"last_outbox_id,omitempty"`
 	DeliveredOutboxId uint64 `protobuf:"varint,3,opt,name=delivered_outbox_id,json=deliveredOutboxId,proto3" json:"delivered_outbox_id,omitempty"`
 	// Rows dated before this clock value may have been deleted.
-	ExpiryCutoff  uint32 `protobuf:"varint,4,opt,name=expiry_cutoff,json=expiryCutoff,proto3" json:"expiry_cutoff,omitempty"`
+	ExpiryCutoff uint32 `protobuf:"varint,4,opt,name=expiry_cutoff,json=expiryCutoff,proto3" json:"expiry_cutoff,omitempty"`
+	// The incarnation of the shard's latest rollback.
+	Incarnation   uint64 `protobuf:"varint,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +812,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +825,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{8}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Counters) GetClock() uint32 {
@@ -782,6 +856,13 @@ func (x *Counters) GetExpiryCutoff() uint32 {
 	return 0
 }
 
+func (x *Counters) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // MemberChange is the effect of a commit on one user.
 type MemberChange struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -801,7 +882,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +894,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +907,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{9}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -900,7 +981,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +993,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1006,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{10}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Commit) GetRecord() *v1.Record {
@@ -1004,7 +1085,7 @@ type RequestRemoval struct {
 
 func (x *RequestRemoval) Reset() {
 	*x = RequestRemoval{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1097,7 @@ func (x *RequestRemoval) String() string {
 func (*RequestRemoval) ProtoMessage() {}
 
 func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1110,7 @@ func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRemoval.ProtoReflect.Descriptor instead.
 func (*RequestRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{11}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RequestRemoval) GetEpoch() uint64 {
@@ -1065,7 +1146,7 @@ type DepositEscrow struct {
 
 func (x *DepositEscrow) Reset() {
 	*x = DepositEscrow{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1158,7 @@ func (x *DepositEscrow) String() string {
 func (*DepositEscrow) ProtoMessage() {}
 
 func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1171,7 @@ func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositEscrow.ProtoReflect.Descriptor instead.
 func (*DepositEscrow) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{12}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DepositEscrow) GetEpoch() uint64 {
@@ -1124,7 +1205,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1217,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1230,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{13}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Resolve) GetAttempts() []*servicepb.JoinAttempt {
@@ -1172,7 +1253,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1265,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1278,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{14}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Refuse) GetEpoch() uint64 {
@@ -1231,7 +1312,7 @@ type AcknowledgeReports struct {
 
 func (x *AcknowledgeReports) Reset() {
 	*x = AcknowledgeReports{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1324,7 @@ func (x *AcknowledgeReports) String() string {
 func (*AcknowledgeReports) ProtoMessage() {}
 
 func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1337,7 @@ func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeReports.ProtoReflect.Descriptor instead.
 func (*AcknowledgeReports) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{15}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcknowledgeReports) GetOutboxId() uint64 {
@@ -1277,7 +1358,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1370,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1383,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{16}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Expire) GetClock() uint32 {
@@ -1332,6 +1413,8 @@ type Command struct {
 	//	*Command_Refuse
 	//	*Command_AcknowledgeReports
 	//	*Command_Expire
+	//	*Command_Restore
+	//	*Command_FinishRebuild
 	//	*Command_Seal
 	//	*Command_DepositEscrow
 	Body          isCommand_Body `protobuf_oneof:"body"`
@@ -1341,7 +1424,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1436,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1449,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{17}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Command) GetGroupId() []byte {
@@ -1446,6 +1529,24 @@ func (x *Command) GetExpire() *Expire {
 	return nil
 }
 
+func (x *Command) GetRestore() *servicepb.RestoreStep {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFinishRebuild() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_FinishRebuild); ok {
+			return x.FinishRebuild
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetSeal() *servicepb.SealRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Seal); ok {
@@ -1496,6 +1597,15 @@ type Command_Expire struct {
 	Expire *Expire `protobuf:"bytes,9,opt,name=expire,proto3,oneof"`
 }
 
+type Command_Restore struct {
+	Restore *servicepb.RestoreStep `protobuf:"bytes,30,opt,name=restore,proto3,oneof"`
+}
+
+type Command_FinishRebuild struct {
+	// The restore_sequence of the rebuild that is complete.
+	FinishRebuild uint64 `protobuf:"varint,31,opt,name=finish_rebuild,json=finishRebuild,proto3,oneof"`
+}
+
 type Command_Seal struct {
 	Seal *servicepb.SealRequest `protobuf:"bytes,10,opt,name=seal,proto3,oneof"`
 }
@@ -1518,6 +1628,10 @@ func (*Command_AcknowledgeReports) isCommand_Body() {}
 
 func (*Command_Expire) isCommand_Body() {}
 
+func (*Command_Restore) isCommand_Body() {}
+
+func (*Command_FinishRebuild) isCommand_Body() {}
+
 func (*Command_Seal) isCommand_Body() {}
 
 func (*Command_DepositEscrow) isCommand_Body() {}
@@ -1526,7 +1640,7 @@ var File_internal_group_grouppb_group_proto protoreflect.FileDescriptor
 
 const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xbb\x04\n" +
+	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xec\x04\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x13first_message_epoch\x18\x02 \x01(\x04R\x11firstMessageEpoch\x12%\n" +
@@ -1543,7 +1657,12 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x10stale_leaf_count\x18\v \x01(\rR\x0estaleLeafCount\x12*\n" +
 	"\x11escrow_user_count\x18\f \x01(\rR\x0fescrowUserCount\x12-\n" +
 	"\x12recipients_version\x18\r \x01(\x04R\x11recipientsVersion\x12*\n" +
-	"\x11last_escrow_epoch\x18\x0e \x01(\x04R\x0flastEscrowEpoch\"\xd6\x01\n" +
+	"\x11last_escrow_epoch\x18\x0e \x01(\x04R\x0flastEscrowEpoch\x12/\n" +
+	"\arebuild\x18\x1e \x01(\v2\x15.korvel.group.RebuildR\arebuild\"o\n" +
+	"\aRebuild\x12)\n" +
+	"\x10restore_sequence\x18\x01 \x01(\x04R\x0frestoreSequence\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
+	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\"\xd6\x01\n" +
 	"\x05Epoch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fattempt_hash\x18\x02 \x01(\fR\vattemptHash\x12!\n" +
@@ -1587,12 +1706,13 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\fmessage_keys\x18\x02 \x01(\fR\vmessageKeys\x12\x1f\n" +
 	"\vdevice_keys\x18\x03 \x03(\fR\n" +
 	"deviceKeys\x12!\n" +
-	"\fwrapped_keys\x18\x04 \x03(\fR\vwrappedKeys\"\x9b\x01\n" +
+	"\fwrapped_keys\x18\x04 \x03(\fR\vwrappedKeys\"\xbd\x01\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12$\n" +
 	"\x0elast_outbox_id\x18\x02 \x01(\x04R\flastOutboxId\x12.\n" +
 	"\x13delivered_outbox_id\x18\x03 \x01(\x04R\x11deliveredOutboxId\x12#\n" +
-	"\rexpiry_cutoff\x18\x04 \x01(\rR\fexpiryCutoff\"\xa6\x02\n" +
+	"\rexpiry_cutoff\x18\x04 \x01(\rR\fexpiryCutoff\x12 \n" +
+	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xa6\x02\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
@@ -1629,7 +1749,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\toutbox_id\x18\x01 \x01(\x04R\boutboxId\"K\n" +
 	"\x06Expire\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12+\n" +
-	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\xcd\x04\n" +
+	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\xaf\x05\n" +
 	"\aCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12.\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.korvel.group.CommitH\x00R\x06commit\x12G\n" +
@@ -1638,7 +1758,9 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\aresolve\x18\x06 \x01(\v2\x15.korvel.group.ResolveH\x00R\aresolve\x12.\n" +
 	"\x06refuse\x18\a \x01(\v2\x14.korvel.group.RefuseH\x00R\x06refuse\x12S\n" +
 	"\x13acknowledge_reports\x18\b \x01(\v2 .korvel.group.AcknowledgeReportsH\x00R\x12acknowledgeReports\x12.\n" +
-	"\x06expire\x18\t \x01(\v2\x14.korvel.group.ExpireH\x00R\x06expire\x121\n" +
+	"\x06expire\x18\t \x01(\v2\x14.korvel.group.ExpireH\x00R\x06expire\x127\n" +
+	"\arestore\x18\x1e \x01(\v2\x1b.korvel.service.RestoreStepH\x00R\arestore\x12'\n" +
+	"\x0efinish_rebuild\x18\x1f \x01(\x04H\x00R\rfinishRebuild\x121\n" +
 	"\x04seal\x18\n" +
 	" \x01(\v2\x1b.korvel.service.SealRequestH\x00R\x04seal\x12D\n" +
 	"\x0edeposit_escrow\x18\v \x01(\v2\x1b.korvel.group.DepositEscrowH\x00R\rdepositEscrowB\x06\n" +
@@ -1656,61 +1778,65 @@ func file_internal_group_grouppb_group_proto_rawDescGZIP() []byte {
 	return file_internal_group_grouppb_group_proto_rawDescData
 }
 
-var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*Group)(nil),                  // 0: korvel.group.Group
-	(*Epoch)(nil),                  // 1: korvel.group.Epoch
-	(*Span)(nil),                   // 2: korvel.group.Span
-	(*Member)(nil),                 // 3: korvel.group.Member
-	(*Join)(nil),                   // 4: korvel.group.Join
-	(*Removal)(nil),                // 5: korvel.group.Removal
-	(*Minimum)(nil),                // 6: korvel.group.Minimum
-	(*Escrow)(nil),                 // 7: korvel.group.Escrow
-	(*Counters)(nil),               // 8: korvel.group.Counters
-	(*MemberChange)(nil),           // 9: korvel.group.MemberChange
-	(*Commit)(nil),                 // 10: korvel.group.Commit
-	(*RequestRemoval)(nil),         // 11: korvel.group.RequestRemoval
-	(*DepositEscrow)(nil),          // 12: korvel.group.DepositEscrow
-	(*Resolve)(nil),                // 13: korvel.group.Resolve
-	(*Refuse)(nil),                 // 14: korvel.group.Refuse
-	(*AcknowledgeReports)(nil),     // 15: korvel.group.AcknowledgeReports
-	(*Expire)(nil),                 // 16: korvel.group.Expire
-	(*Command)(nil),                // 17: korvel.group.Command
-	(v1.Membership_State)(0),       // 18: korvel.v1.Membership.State
-	(v1.GetJoinResponse_Kind)(0),   // 19: korvel.v1.GetJoinResponse.Kind
-	(*v1.Record)(nil),              // 20: korvel.v1.Record
-	(*servicepb.JoinAttempt)(nil),  // 21: korvel.service.JoinAttempt
-	(*v1.CancelRejoinRequest)(nil), // 22: korvel.v1.CancelRejoinRequest
-	(*servicepb.SealRequest)(nil),  // 23: korvel.service.SealRequest
+	(*Rebuild)(nil),                // 1: korvel.group.Rebuild
+	(*Epoch)(nil),                  // 2: korvel.group.Epoch
+	(*Span)(nil),                   // 3: korvel.group.Span
+	(*Member)(nil),                 // 4: korvel.group.Member
+	(*Join)(nil),                   // 5: korvel.group.Join
+	(*Removal)(nil),                // 6: korvel.group.Removal
+	(*Minimum)(nil),                // 7: korvel.group.Minimum
+	(*Escrow)(nil),                 // 8: korvel.group.Escrow
+	(*Counters)(nil),               // 9: korvel.group.Counters
+	(*MemberChange)(nil),           // 10: korvel.group.MemberChange
+	(*Commit)(nil),                 // 11: korvel.group.Commit
+	(*RequestRemoval)(nil),         // 12: korvel.group.RequestRemoval
+	(*DepositEscrow)(nil),          // 13: korvel.group.DepositEscrow
+	(*Resolve)(nil),                // 14: korvel.group.Resolve
+	(*Refuse)(nil),                 // 15: korvel.group.Refuse
+	(*AcknowledgeReports)(nil),     // 16: korvel.group.AcknowledgeReports
+	(*Expire)(nil),                 // 17: korvel.group.Expire
+	(*Command)(nil),                // 18: korvel.group.Command
+	(v1.Membership_State)(0),       // 19: korvel.v1.Membership.State
+	(v1.GetJoinResponse_Kind)(0),   // 20: korvel.v1.GetJoinResponse.Kind
+	(*v1.Record)(nil),              // 21: korvel.v1.Record
+	(*servicepb.JoinAttempt)(nil),  // 22: korvel.service.JoinAttempt
+	(*v1.CancelRejoinRequest)(nil), // 23: korvel.v1.CancelRejoinRequest
+	(*servicepb.RestoreStep)(nil),  // 24: korvel.service.RestoreStep
+	(*servicepb.SealRequest)(nil),  // 25: korvel.service.SealRequest
 }
 var file_internal_group_grouppb_group_proto_depIdxs = []int32{
-	18, // 0: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
-	4,  // 1: korvel.group.Member.joins:type_name -> korvel.group.Join
-	2,  // 2: korvel.group.Member.spans:type_name -> korvel.group.Span
-	19, // 3: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	18, // 4: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
-	19, // 5: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	20, // 6: korvel.group.Commit.record:type_name -> korvel.v1.Record
-	1,  // 7: korvel.group.Commit.next:type_name -> korvel.group.Epoch
-	9,  // 8: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
-	5,  // 9: korvel.group.Commit.removals:type_name -> korvel.group.Removal
-	5,  // 10: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
-	7,  // 11: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
-	21, // 12: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	10, // 13: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	11, // 14: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	22, // 15: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	13, // 16: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	14, // 17: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	15, // 18: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	16, // 19: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	23, // 20: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
-	12, // 21: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	1,  // 0: korvel.group.Group.rebuild:type_name -> korvel.group.Rebuild
+	19, // 1: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
+	5,  // 2: korvel.group.Member.joins:type_name -> korvel.group.Join
+	3,  // 3: korvel.group.Member.spans:type_name -> korvel.group.Span
+	20, // 4: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	19, // 5: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
+	20, // 6: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	21, // 7: korvel.group.Commit.record:type_name -> korvel.v1.Record
+	2,  // 8: korvel.group.Commit.next:type_name -> korvel.group.Epoch
+	10, // 9: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
+	6,  // 10: korvel.group.Commit.removals:type_name -> korvel.group.Removal
+	6,  // 11: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
+	8,  // 12: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
+	22, // 13: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	11, // 14: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	12, // 15: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
+	23, // 16: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	14, // 17: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	15, // 18: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	16, // 19: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	17, // 20: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	24, // 21: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	25, // 22: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	13, // 23: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_group_grouppb_group_proto_init() }
@@ -1718,7 +1844,7 @@ func file_internal_group_grouppb_group_proto_init() {
 	if File_internal_group_grouppb_group_proto != nil {
 		return
 	}
-	file_internal_group_grouppb_group_proto_msgTypes[17].OneofWrappers = []any{
+	file_internal_group_grouppb_group_proto_msgTypes[18].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_RequestRemoval)(nil),
 		(*Command_CancelRejoin)(nil),
@@ -1726,6 +1852,8 @@ func file_internal_group_grouppb_group_proto_init() {
 		(*Command_Refuse)(nil),
 		(*Command_AcknowledgeReports)(nil),
 		(*Command_Expire)(nil),
+		(*Command_Restore)(nil),
+		(*Command_FinishRebuild)(nil),
 		(*Command_Seal)(nil),
 		(*Command_DepositEscrow)(nil),
 	}
@@ -1735,7 +1863,7 @@ func file_internal_group_grouppb_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_group_grouppb_group_proto_rawDesc), len(file_internal_group_grouppb_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

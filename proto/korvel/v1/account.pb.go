@@ -140,17 +140,20 @@ const (
 	AccountRecord_KEY_PACKAGE_UPLOAD AccountRecord_Kind = 4
 	// body is the revoked device's key.
 	AccountRecord_REVOCATION AccountRecord_Kind = 5
+	// The account was rolled back. body is the confirmed transcript hash of its inner group.
+	AccountRecord_RESTORE AccountRecord_Kind = 10
 )
 
 // Enum value maps for AccountRecord_Kind.
 var (
 	AccountRecord_Kind_name = map[int32]string{
-		0: "UNSPECIFIED",
-		1: "INNER_CREATION",
-		2: "INNER_COMMIT",
-		3: "INNER_MESSAGE",
-		4: "KEY_PACKAGE_UPLOAD",
-		5: "REVOCATION",
+		0:  "UNSPECIFIED",
+		1:  "INNER_CREATION",
+		2:  "INNER_COMMIT",
+		3:  "INNER_MESSAGE",
+		4:  "KEY_PACKAGE_UPLOAD",
+		5:  "REVOCATION",
+		10: "RESTORE",
 	}
 	AccountRecord_Kind_value = map[string]int32{
 		"UNSPECIFIED":        0,
@@ -159,6 +162,7 @@ var (
 		"INNER_MESSAGE":      3,
 		"KEY_PACKAGE_UPLOAD": 4,
 		"REVOCATION":         5,
+		"RESTORE":            10,
 	}
 )
 
@@ -450,7 +454,8 @@ func (x *Device) GetRevocationCount() uint64 {
 	return 0
 }
 
-// AccountRecord is one entry of an account's log. Sequences start at 1 and have no holes.
+// AccountRecord is one entry of an account's log. Sequences are consecutive within an incarnation.
+// A restore starts one with copies of the lost inner commits and revocations, and a RESTORE record.
 type AccountRecord struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -462,8 +467,10 @@ type AccountRecord struct {
 	Credential []byte `protobuf:"bytes,5,opt,name=credential,proto3" json:"credential,omitempty"`
 	// The account's revocation count after this record.
 	RevocationCount uint64 `protobuf:"varint,6,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In the first record of an incarnation: the record before it.
+	PreviousSequence uint64 `protobuf:"varint,15,opt,name=previous_sequence,json=previousSequence,proto3" json:"previous_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AccountRecord) Reset() {
@@ -538,6 +545,13 @@ func (x *AccountRecord) GetRevocationCount() uint64 {
 	return 0
 }
 
+func (x *AccountRecord) GetPreviousSequence() uint64 {
+	if x != nil {
+		return x.PreviousSequence
+	}
+	return 0
+}
+
 // Membership is one entry of an account's membership index.
 type Membership struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -549,7 +563,9 @@ type Membership struct {
 	Sequence     uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	JoinSequence uint64 `protobuf:"varint,5,opt,name=join_sequence,json=joinSequence,proto3" json:"join_sequence,omitempty"`
 	// Another member's commit made the latest change, by covering the user's Update proposal.
-	Delegated     bool `protobuf:"varint,6,opt,name=delegated,proto3" json:"delegated,omitempty"`
+	Delegated bool `protobuf:"varint,6,opt,name=delegated,proto3" json:"delegated,omitempty"`
+	// That of the entry's membership version. A rollback gives every remaining entry a new version.
+	Incarnation   uint64 `protobuf:"varint,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +640,13 @@ func (x *Membership) GetDelegated() bool {
 		return x.Delegated
 	}
 	return false
+}
+
+func (x *Membership) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 type PendingGroup struct {
@@ -2119,7 +2142,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\aLINKING\x10\x01\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x02\x12\v\n" +
-	"\aREVOKED\x10\x03\"\xd6\x02\n" +
+	"\aREVOKED\x10\x03\"\x91\x03\n" +
 	"\rAccountRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.korvel.v1.AccountRecord.KindR\x04kind\x12\x1d\n" +
@@ -2129,7 +2152,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18\x05 \x01(\fR\n" +
 	"credential\x12)\n" +
-	"\x10revocation_count\x18\x06 \x01(\x04R\x0frevocationCount\"x\n" +
+	"\x10revocation_count\x18\x06 \x01(\x04R\x0frevocationCount\x12+\n" +
+	"\x11previous_sequence\x18\x0f \x01(\x04R\x10previousSequence\"\x85\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eINNER_CREATION\x10\x01\x12\x10\n" +
@@ -2137,7 +2161,9 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\rINNER_MESSAGE\x10\x03\x12\x16\n" +
 	"\x12KEY_PACKAGE_UPLOAD\x10\x04\x12\x0e\n" +
 	"\n" +
-	"REVOCATION\x10\x05\"\xa4\x02\n" +
+	"REVOCATION\x10\x05\x12\v\n" +
+	"\aRESTORE\x10\n" +
+	"\"\xc6\x02\n" +
 	"\n" +
 	"Membership\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x121\n" +
@@ -2145,7 +2171,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12#\n" +
 	"\rjoin_sequence\x18\x05 \x01(\x04R\fjoinSequence\x12\x1c\n" +
-	"\tdelegated\x18\x06 \x01(\bR\tdelegated\">\n" +
+	"\tdelegated\x18\x06 \x01(\bR\tdelegated\x12 \n" +
+	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\">\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +

@@ -80,6 +80,7 @@ func (m *AccountRecord) CloneVT() *AccountRecord {
 	r.Sequence = m.Sequence
 	r.Kind = m.Kind
 	r.RevocationCount = m.RevocationCount
+	r.PreviousSequence = m.PreviousSequence
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -116,6 +117,7 @@ func (m *Membership) CloneVT() *Membership {
 	r.Sequence = m.Sequence
 	r.JoinSequence = m.JoinSequence
 	r.Delegated = m.Delegated
+	r.Incarnation = m.Incarnation
 	if rhs := m.GroupId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -864,6 +866,11 @@ func (m *AccountRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousSequence))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.RevocationCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationCount))
 		i--
@@ -932,6 +939,11 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Incarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Delegated {
 		i--
@@ -2391,6 +2403,9 @@ func (m *AccountRecord) SizeVT() (n int) {
 	if m.RevocationCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationCount))
 	}
+	if m.PreviousSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2419,6 +2434,9 @@ func (m *Membership) SizeVT() (n int) {
 	}
 	if m.Delegated {
 		n += 2
+	}
+	if m.Incarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3469,6 +3487,25 @@ func (m *AccountRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousSequence", wireType)
+			}
+			m.PreviousSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3650,6 +3687,25 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Delegated = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -54,6 +54,8 @@ const (
 	Error_GROUP_SEALED Error_Code = 22
 	// Call DepositEscrow, then repeat the identical request.
 	Error_ESCROW_REQUIRED Error_Code = 23
+	// The group was restored. Call LeaseRepair until it is rebuilt, then encrypt again.
+	Error_REBUILD_REQUIRED Error_Code = 30
 )
 
 // Enum value maps for Error_Code.
@@ -83,6 +85,7 @@ var (
 		21: "NO_KEY_PACKAGE",
 		22: "GROUP_SEALED",
 		23: "ESCROW_REQUIRED",
+		30: "REBUILD_REQUIRED",
 	}
 	Error_Code_value = map[string]int32{
 		"UNSPECIFIED":           0,
@@ -109,6 +112,7 @@ var (
 		"NO_KEY_PACKAGE":        21,
 		"GROUP_SEALED":          22,
 		"ESCROW_REQUIRED":       23,
+		"REBUILD_REQUIRED":      30,
 	}
 )
 
@@ -241,7 +245,7 @@ var File_proto_korvel_v1_error_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\x8d\x06\n" +
+	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\xa3\x06\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.korvel.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -249,7 +253,7 @@ const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12)\n" +
 	"\x10revocation_count\x18\x05 \x01(\x04R\x0frevocationCount\x120\n" +
 	"\x06missed\x18\x06 \x01(\v2\x18.korvel.v1.FetchResponseR\x06missed\x12H\n" +
-	"\x11escrow_recipients\x18\a \x01(\v2\x1b.korvel.v1.EscrowRecipientsR\x10escrowRecipients\"\xdd\x03\n" +
+	"\x11escrow_recipients\x18\a \x01(\v2\x1b.korvel.v1.EscrowRecipientsR\x10escrowRecipients\"\xf3\x03\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x01\x12\x13\n" +
@@ -277,7 +281,8 @@ const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\aEXPIRED\x10\x14\x12\x12\n" +
 	"\x0eNO_KEY_PACKAGE\x10\x15\x12\x10\n" +
 	"\fGROUP_SEALED\x10\x16\x12\x13\n" +
-	"\x0fESCROW_REQUIRED\x10\x17B0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
+	"\x0fESCROW_REQUIRED\x10\x17\x12\x14\n" +
+	"\x10REBUILD_REQUIRED\x10\x1eB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
 
 var (
 	file_proto_korvel_v1_error_proto_rawDescOnce sync.Once

@@ -29,6 +29,8 @@ const (
 	Record_COMMIT      Record_Kind = 2
 	Record_PROPOSAL    Record_Kind = 3
 	Record_MESSAGE     Record_Kind = 4
+	// body is a Restore. The sequence is the first of a new incarnation.
+	Record_RESTORE Record_Kind = 5
 )
 
 // Enum value maps for Record_Kind.
@@ -39,6 +41,7 @@ var (
 		2: "COMMIT",
 		3: "PROPOSAL",
 		4: "MESSAGE",
+		5: "RESTORE",
 	}
 	Record_Kind_value = map[string]int32{
 		"UNSPECIFIED": 0,
@@ -46,6 +49,7 @@ var (
 		"COMMIT":      2,
 		"PROPOSAL":    3,
 		"MESSAGE":     4,
+		"RESTORE":     5,
 	}
 )
 
@@ -125,10 +129,11 @@ func (x GetJoinResponse_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetJoinResponse_Kind.Descriptor instead.
 func (GetJoinResponse_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22, 0}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{23, 0}
 }
 
-// Record is one entry of a group's log. Sequences start at 1, the creation, and have no holes.
+// Record is one entry of a group's log. Sequences are consecutive from the creation, except before a
+// RESTORE record. Their bits from 36 up are the incarnation, which is zero until the first restore.
 type Record struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -226,6 +231,61 @@ func (x *Record) GetExternalPub() []byte {
 	return nil
 }
 
+// Restore says that the log was rolled back. The group accepts no message until a member rebuilds it.
+type Restore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The record before this one. Any later record that a device has seen is lost.
+	PreviousSequence uint64 `protobuf:"varint,1,opt,name=previous_sequence,json=previousSequence,proto3" json:"previous_sequence,omitempty"`
+	// The tree has leaves of users whose removal was among the lost records.
+	HasRemovedLeaves bool `protobuf:"varint,2,opt,name=has_removed_leaves,json=hasRemovedLeaves,proto3" json:"has_removed_leaves,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Restore) GetPreviousSequence() uint64 {
+	if x != nil {
+		return x.PreviousSequence
+	}
+	return 0
+}
+
+func (x *Restore) GetHasRemovedLeaves() bool {
+	if x != nil {
+		return x.HasRemovedLeaves
+	}
+	return false
+}
+
 // GroupUpdate is pushed to subscribers. Without records it is a notification to fetch.
 type GroupUpdate struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -240,7 +300,7 @@ type GroupUpdate struct {
 
 func (x *GroupUpdate) Reset() {
 	*x = GroupUpdate{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[1]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +312,7 @@ func (x *GroupUpdate) String() string {
 func (*GroupUpdate) ProtoMessage() {}
 
 func (x *GroupUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[1]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +325,7 @@ func (x *GroupUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupUpdate.ProtoReflect.Descriptor instead.
 func (*GroupUpdate) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{1}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GroupUpdate) GetGroupId() []byte {
@@ -306,7 +366,7 @@ type GroupCursor struct {
 
 func (x *GroupCursor) Reset() {
 	*x = GroupCursor{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +378,7 @@ func (x *GroupCursor) String() string {
 func (*GroupCursor) ProtoMessage() {}
 
 func (x *GroupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +391,7 @@ func (x *GroupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCursor.ProtoReflect.Descriptor instead.
 func (*GroupCursor) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{2}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupCursor) GetGroupId() []byte {
@@ -362,7 +422,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +434,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +447,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{3}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupSummary) GetSeed() uint64 {
@@ -424,7 +484,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +496,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +509,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{4}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SubscribeRequest) GetGroups() []*GroupCursor {
@@ -494,7 +554,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +566,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +579,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{5}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubscribeResponse) GetChangedBuckets() []uint32 {
@@ -548,7 +608,7 @@ type CreateGroupRequest struct {
 
 func (x *CreateGroupRequest) Reset() {
 	*x = CreateGroupRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +620,7 @@ func (x *CreateGroupRequest) String() string {
 func (*CreateGroupRequest) ProtoMessage() {}
 
 func (x *CreateGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +633,7 @@ func (x *CreateGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGroupRequest.ProtoReflect.Descriptor instead.
 func (*CreateGroupRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{6}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateGroupRequest) GetGroupInfo() []byte {
@@ -609,7 +669,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +681,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +694,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{7}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitRequest) GetCommit() []byte {
@@ -691,7 +751,7 @@ type ProposeUpdateRequest struct {
 
 func (x *ProposeUpdateRequest) Reset() {
 	*x = ProposeUpdateRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +763,7 @@ func (x *ProposeUpdateRequest) String() string {
 func (*ProposeUpdateRequest) ProtoMessage() {}
 
 func (x *ProposeUpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +776,7 @@ func (x *ProposeUpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeUpdateRequest.ProtoReflect.Descriptor instead.
 func (*ProposeUpdateRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{8}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProposeUpdateRequest) GetProposal() []byte {
@@ -744,7 +804,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +816,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +829,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{9}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitResponse) GetSequence() uint64 {
@@ -807,7 +867,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +879,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +892,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{10}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Conflict) GetEpoch() uint64 {
@@ -901,7 +961,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +973,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +986,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{11}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SendRequest) GetMessage() []byte {
@@ -966,7 +1026,7 @@ type SendResponse struct {
 
 func (x *SendResponse) Reset() {
 	*x = SendResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1038,7 @@ func (x *SendResponse) String() string {
 func (*SendResponse) ProtoMessage() {}
 
 func (x *SendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1051,7 @@ func (x *SendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendResponse.ProtoReflect.Descriptor instead.
 func (*SendResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{12}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SendResponse) GetSequence() uint64 {
@@ -1012,7 +1072,7 @@ type AwaitUnsealRequest struct {
 
 func (x *AwaitUnsealRequest) Reset() {
 	*x = AwaitUnsealRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1084,7 @@ func (x *AwaitUnsealRequest) String() string {
 func (*AwaitUnsealRequest) ProtoMessage() {}
 
 func (x *AwaitUnsealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1097,7 @@ func (x *AwaitUnsealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitUnsealRequest.ProtoReflect.Descriptor instead.
 func (*AwaitUnsealRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{13}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AwaitUnsealRequest) GetAfterSequence() uint64 {
@@ -1061,7 +1121,7 @@ type AwaitUnsealResponse struct {
 
 func (x *AwaitUnsealResponse) Reset() {
 	*x = AwaitUnsealResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1133,7 @@ func (x *AwaitUnsealResponse) String() string {
 func (*AwaitUnsealResponse) ProtoMessage() {}
 
 func (x *AwaitUnsealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1146,7 @@ func (x *AwaitUnsealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitUnsealResponse.ProtoReflect.Descriptor instead.
 func (*AwaitUnsealResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{14}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AwaitUnsealResponse) GetMissed() *FetchResponse {
@@ -1121,7 +1181,7 @@ type EscrowRecipients struct {
 
 func (x *EscrowRecipients) Reset() {
 	*x = EscrowRecipients{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1193,7 @@ func (x *EscrowRecipients) String() string {
 func (*EscrowRecipients) ProtoMessage() {}
 
 func (x *EscrowRecipients) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1206,7 @@ func (x *EscrowRecipients) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EscrowRecipients.ProtoReflect.Descriptor instead.
 func (*EscrowRecipients) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{15}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EscrowRecipients) GetVersion() uint64 {
@@ -1179,7 +1239,7 @@ type DepositEscrowRequest struct {
 
 func (x *DepositEscrowRequest) Reset() {
 	*x = DepositEscrowRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1251,7 @@ func (x *DepositEscrowRequest) String() string {
 func (*DepositEscrowRequest) ProtoMessage() {}
 
 func (x *DepositEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1264,7 @@ func (x *DepositEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositEscrowRequest.ProtoReflect.Descriptor instead.
 func (*DepositEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{16}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DepositEscrowRequest) GetEpoch() uint64 {
@@ -1245,7 +1305,7 @@ type GetEscrowRequest struct {
 
 func (x *GetEscrowRequest) Reset() {
 	*x = GetEscrowRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1317,7 @@ func (x *GetEscrowRequest) String() string {
 func (*GetEscrowRequest) ProtoMessage() {}
 
 func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1330,7 @@ func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{17}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetEscrowRequest) GetEpoch() uint64 {
@@ -1290,7 +1350,7 @@ type GetEscrowResponse struct {
 
 func (x *GetEscrowResponse) Reset() {
 	*x = GetEscrowResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1362,7 @@ func (x *GetEscrowResponse) String() string {
 func (*GetEscrowResponse) ProtoMessage() {}
 
 func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1375,7 @@ func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
 func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{18}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetEscrowResponse) GetMessageKeys() []byte {
@@ -1348,7 +1408,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1420,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1433,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FetchRequest) GetAfterSequence() uint64 {
@@ -1418,7 +1478,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1490,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1503,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FetchResponse) GetRecords() []*Record {
@@ -1487,7 +1547,7 @@ type GetJoinRequest struct {
 
 func (x *GetJoinRequest) Reset() {
 	*x = GetJoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1559,7 @@ func (x *GetJoinRequest) String() string {
 func (*GetJoinRequest) ProtoMessage() {}
 
 func (x *GetJoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1572,7 @@ func (x *GetJoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJoinRequest.ProtoReflect.Descriptor instead.
 func (*GetJoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetJoinRequest) GetOmitTree() bool {
@@ -1556,7 +1616,7 @@ type GetJoinResponse struct {
 
 func (x *GetJoinResponse) Reset() {
 	*x = GetJoinResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1628,7 @@ func (x *GetJoinResponse) String() string {
 func (*GetJoinResponse) ProtoMessage() {}
 
 func (x *GetJoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1641,7 @@ func (x *GetJoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJoinResponse.ProtoReflect.Descriptor instead.
 func (*GetJoinResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetJoinResponse) GetKind() GetJoinResponse_Kind {
@@ -1670,7 +1730,7 @@ type GetTreeRequest struct {
 
 func (x *GetTreeRequest) Reset() {
 	*x = GetTreeRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1742,7 @@ func (x *GetTreeRequest) String() string {
 func (*GetTreeRequest) ProtoMessage() {}
 
 func (x *GetTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1755,7 @@ func (x *GetTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTreeRequest.ProtoReflect.Descriptor instead.
 func (*GetTreeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{23}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetTreeRequest) GetEpoch() uint64 {
@@ -1715,7 +1775,7 @@ type GetTreeResponse struct {
 
 func (x *GetTreeResponse) Reset() {
 	*x = GetTreeResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1787,7 @@ func (x *GetTreeResponse) String() string {
 func (*GetTreeResponse) ProtoMessage() {}
 
 func (x *GetTreeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1800,7 @@ func (x *GetTreeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTreeResponse.ProtoReflect.Descriptor instead.
 func (*GetTreeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{24}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetTreeResponse) GetTree() []byte {
@@ -1772,7 +1832,7 @@ type GetGroupInfoRequest struct {
 
 func (x *GetGroupInfoRequest) Reset() {
 	*x = GetGroupInfoRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1844,7 @@ func (x *GetGroupInfoRequest) String() string {
 func (*GetGroupInfoRequest) ProtoMessage() {}
 
 func (x *GetGroupInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1857,7 @@ func (x *GetGroupInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupInfoRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{25}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetGroupInfoRequest) GetPruned() bool {
@@ -1834,7 +1894,7 @@ type GetGroupInfoResponse struct {
 
 func (x *GetGroupInfoResponse) Reset() {
 	*x = GetGroupInfoResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1906,7 @@ func (x *GetGroupInfoResponse) String() string {
 func (*GetGroupInfoResponse) ProtoMessage() {}
 
 func (x *GetGroupInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1919,7 @@ func (x *GetGroupInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetGroupInfoResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{26}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetGroupInfoResponse) GetGroupInfo() []byte {
@@ -1904,14 +1964,16 @@ type LeaseRepairRequest struct {
 	// The lease is refused if the user has a join after this sequence, which the device should follow.
 	AfterSequence uint64 `protobuf:"varint,1,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	// End the device's lease instead.
-	Release       bool `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Release bool `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`
+	// With release: the device has rebuilt the group after the RESTORE record at this sequence.
+	RebuiltSequence uint64 `protobuf:"varint,10,opt,name=rebuilt_sequence,json=rebuiltSequence,proto3" json:"rebuilt_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaseRepairRequest) Reset() {
 	*x = LeaseRepairRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +1985,7 @@ func (x *LeaseRepairRequest) String() string {
 func (*LeaseRepairRequest) ProtoMessage() {}
 
 func (x *LeaseRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +1998,7 @@ func (x *LeaseRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRepairRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRepairRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{27}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LeaseRepairRequest) GetAfterSequence() uint64 {
@@ -1953,17 +2015,28 @@ func (x *LeaseRepairRequest) GetRelease() bool {
 	return false
 }
 
+func (x *LeaseRepairRequest) GetRebuiltSequence() uint64 {
+	if x != nil {
+		return x.RebuiltSequence
+	}
+	return 0
+}
+
 type LeaseRepairResponse struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Granted            bool                   `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`
 	LatestJoinSequence uint64                 `protobuf:"varint,2,opt,name=latest_join_sequence,json=latestJoinSequence,proto3" json:"latest_join_sequence,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The RESTORE record after which the group has yet to be rebuilt, or zero.
+	RestoreSequence uint64 `protobuf:"varint,10,opt,name=restore_sequence,json=restoreSequence,proto3" json:"restore_sequence,omitempty"`
+	// The users whose leaves that rebuild must remove.
+	RemovedUsers  []string `protobuf:"bytes,11,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRepairResponse) Reset() {
 	*x = LeaseRepairResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2048,7 @@ func (x *LeaseRepairResponse) String() string {
 func (*LeaseRepairResponse) ProtoMessage() {}
 
 func (x *LeaseRepairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2061,7 @@ func (x *LeaseRepairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRepairResponse.ProtoReflect.Descriptor instead.
 func (*LeaseRepairResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{28}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LeaseRepairResponse) GetGranted() bool {
@@ -2005,6 +2078,20 @@ func (x *LeaseRepairResponse) GetLatestJoinSequence() uint64 {
 	return 0
 }
 
+func (x *LeaseRepairResponse) GetRestoreSequence() uint64 {
+	if x != nil {
+		return x.RestoreSequence
+	}
+	return 0
+}
+
+func (x *LeaseRepairResponse) GetRemovedUsers() []string {
+	if x != nil {
+		return x.RemovedUsers
+	}
+	return nil
+}
+
 // LeaveRequest makes the service propose the user's removal in each epoch until it is committed.
 type LeaveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2014,7 +2101,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2113,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2126,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{29}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{30}
 }
 
 // CancelRejoinRequest removes an evicted user, who has no leaf for a commit to remove.
@@ -2052,7 +2139,7 @@ type CancelRejoinRequest struct {
 
 func (x *CancelRejoinRequest) Reset() {
 	*x = CancelRejoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2151,7 @@ func (x *CancelRejoinRequest) String() string {
 func (*CancelRejoinRequest) ProtoMessage() {}
 
 func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2164,7 @@ func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRejoinRequest.ProtoReflect.Descriptor instead.
 func (*CancelRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{30}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CancelRejoinRequest) GetUser() string {
@@ -2091,7 +2178,7 @@ var File_proto_korvel_v1_group_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/group.proto\x12\tkorvel.v1\"\x9d\x02\n" +
+	"\x1bproto/korvel/v1/group.proto\x12\tkorvel.v1\"\xaa\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.korvel.v1.Record.KindR\x04kind\x12\x14\n" +
@@ -2099,14 +2186,18 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12\x12\n" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x12\x1c\n" +
 	"\tproposals\x18\x06 \x03(\fR\tproposals\x12!\n" +
-	"\fexternal_pub\x18\a \x01(\fR\vexternalPub\"L\n" +
+	"\fexternal_pub\x18\a \x01(\fR\vexternalPub\"Y\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCREATION\x10\x01\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x02\x12\f\n" +
 	"\bPROPOSAL\x10\x03\x12\v\n" +
-	"\aMESSAGE\x10\x04\"\x9b\x01\n" +
+	"\aMESSAGE\x10\x04\x12\v\n" +
+	"\aRESTORE\x10\x05\"d\n" +
+	"\aRestore\x12+\n" +
+	"\x11previous_sequence\x18\x01 \x01(\x04R\x10previousSequence\x12,\n" +
+	"\x12has_removed_leaves\x18\x02 \x01(\bR\x10hasRemovedLeaves\"\x9b\x01\n" +
 	"\vGroupUpdate\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12#\n" +
 	"\rhead_sequence\x18\x02 \x01(\x04R\fheadSequence\x12+\n" +
@@ -2234,13 +2325,18 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x06pruned\x18\x03 \x01(\bR\x06pruned\x12#\n" +
 	"\rhead_sequence\x18\x04 \x01(\x04R\fheadSequence\x12\x1f\n" +
 	"\vreserved_ms\x18\x05 \x01(\rR\n" +
-	"reservedMs\"U\n" +
+	"reservedMs\"\x80\x01\n" +
 	"\x12LeaseRepairRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\bR\arelease\"a\n" +
+	"\arelease\x18\x02 \x01(\bR\arelease\x12)\n" +
+	"\x10rebuilt_sequence\x18\n" +
+	" \x01(\x04R\x0frebuiltSequence\"\xb1\x01\n" +
 	"\x13LeaseRepairResponse\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\bR\agranted\x120\n" +
-	"\x14latest_join_sequence\x18\x02 \x01(\x04R\x12latestJoinSequence\"\x0e\n" +
+	"\x14latest_join_sequence\x18\x02 \x01(\x04R\x12latestJoinSequence\x12)\n" +
+	"\x10restore_sequence\x18\n" +
+	" \x01(\x04R\x0frestoreSequence\x12#\n" +
+	"\rremoved_users\x18\v \x03(\tR\fremovedUsers\"\x0e\n" +
 	"\fLeaveRequest\")\n" +
 	"\x13CancelRejoinRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04userB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
@@ -2258,52 +2354,53 @@ func file_proto_korvel_v1_group_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_group_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(Record_Kind)(0),             // 0: korvel.v1.Record.Kind
 	(GetJoinResponse_Kind)(0),    // 1: korvel.v1.GetJoinResponse.Kind
 	(*Record)(nil),               // 2: korvel.v1.Record
-	(*GroupUpdate)(nil),          // 3: korvel.v1.GroupUpdate
-	(*GroupCursor)(nil),          // 4: korvel.v1.GroupCursor
-	(*GroupSummary)(nil),         // 5: korvel.v1.GroupSummary
-	(*SubscribeRequest)(nil),     // 6: korvel.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),    // 7: korvel.v1.SubscribeResponse
-	(*CreateGroupRequest)(nil),   // 8: korvel.v1.CreateGroupRequest
-	(*CommitRequest)(nil),        // 9: korvel.v1.CommitRequest
-	(*ProposeUpdateRequest)(nil), // 10: korvel.v1.ProposeUpdateRequest
-	(*CommitResponse)(nil),       // 11: korvel.v1.CommitResponse
-	(*Conflict)(nil),             // 12: korvel.v1.Conflict
-	(*SendRequest)(nil),          // 13: korvel.v1.SendRequest
-	(*SendResponse)(nil),         // 14: korvel.v1.SendResponse
-	(*AwaitUnsealRequest)(nil),   // 15: korvel.v1.AwaitUnsealRequest
-	(*AwaitUnsealResponse)(nil),  // 16: korvel.v1.AwaitUnsealResponse
-	(*EscrowRecipients)(nil),     // 17: korvel.v1.EscrowRecipients
-	(*DepositEscrowRequest)(nil), // 18: korvel.v1.DepositEscrowRequest
-	(*GetEscrowRequest)(nil),     // 19: korvel.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),    // 20: korvel.v1.GetEscrowResponse
-	(*FetchRequest)(nil),         // 21: korvel.v1.FetchRequest
-	(*FetchResponse)(nil),        // 22: korvel.v1.FetchResponse
-	(*GetJoinRequest)(nil),       // 23: korvel.v1.GetJoinRequest
-	(*GetJoinResponse)(nil),      // 24: korvel.v1.GetJoinResponse
-	(*GetTreeRequest)(nil),       // 25: korvel.v1.GetTreeRequest
-	(*GetTreeResponse)(nil),      // 26: korvel.v1.GetTreeResponse
-	(*GetGroupInfoRequest)(nil),  // 27: korvel.v1.GetGroupInfoRequest
-	(*GetGroupInfoResponse)(nil), // 28: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairRequest)(nil),   // 29: korvel.v1.LeaseRepairRequest
-	(*LeaseRepairResponse)(nil),  // 30: korvel.v1.LeaseRepairResponse
-	(*LeaveRequest)(nil),         // 31: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),  // 32: korvel.v1.CancelRejoinRequest
+	(*Restore)(nil),              // 3: korvel.v1.Restore
+	(*GroupUpdate)(nil),          // 4: korvel.v1.GroupUpdate
+	(*GroupCursor)(nil),          // 5: korvel.v1.GroupCursor
+	(*GroupSummary)(nil),         // 6: korvel.v1.GroupSummary
+	(*SubscribeRequest)(nil),     // 7: korvel.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),    // 8: korvel.v1.SubscribeResponse
+	(*CreateGroupRequest)(nil),   // 9: korvel.v1.CreateGroupRequest
+	(*CommitRequest)(nil),        // 10: korvel.v1.CommitRequest
+	(*ProposeUpdateRequest)(nil), // 11: korvel.v1.ProposeUpdateRequest
+	(*CommitResponse)(nil),       // 12: korvel.v1.CommitResponse
+	(*Conflict)(nil),             // 13: korvel.v1.Conflict
+	(*SendRequest)(nil),          // 14: korvel.v1.SendRequest
+	(*SendResponse)(nil),         // 15: korvel.v1.SendResponse
+	(*AwaitUnsealRequest)(nil),   // 16: korvel.v1.AwaitUnsealRequest
+	(*AwaitUnsealResponse)(nil),  // 17: korvel.v1.AwaitUnsealResponse
+	(*EscrowRecipients)(nil),     // 18: korvel.v1.EscrowRecipients
+	(*DepositEscrowRequest)(nil), // 19: korvel.v1.DepositEscrowRequest
+	(*GetEscrowRequest)(nil),     // 20: korvel.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),    // 21: korvel.v1.GetEscrowResponse
+	(*FetchRequest)(nil),         // 22: korvel.v1.FetchRequest
+	(*FetchResponse)(nil),        // 23: korvel.v1.FetchResponse
+	(*GetJoinRequest)(nil),       // 24: korvel.v1.GetJoinRequest
+	(*GetJoinResponse)(nil),      // 25: korvel.v1.GetJoinResponse
+	(*GetTreeRequest)(nil),       // 26: korvel.v1.GetTreeRequest
+	(*GetTreeResponse)(nil),      // 27: korvel.v1.GetTreeResponse
+	(*GetGroupInfoRequest)(nil),  // 28: korvel.v1.GetGroupInfoRequest
+	(*GetGroupInfoResponse)(nil), // 29: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairRequest)(nil),   // 30: korvel.v1.LeaseRepairRequest
+	(*LeaseRepairResponse)(nil),  // 31: korvel.v1.LeaseRepairResponse
+	(*LeaveRequest)(nil),         // 32: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),  // 33: korvel.v1.CancelRejoinRequest
 }
 var file_proto_korvel_v1_group_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Record.kind:type_name -> korvel.v1.Record.Kind
 	2,  // 1: korvel.v1.GroupUpdate.records:type_name -> korvel.v1.Record
-	4,  // 2: korvel.v1.SubscribeRequest.groups:type_name -> korvel.v1.GroupCursor
-	5,  // 3: korvel.v1.SubscribeRequest.summary:type_name -> korvel.v1.GroupSummary
-	4,  // 4: korvel.v1.SubscribeResponse.heads:type_name -> korvel.v1.GroupCursor
-	12, // 5: korvel.v1.CommitResponse.conflict:type_name -> korvel.v1.Conflict
+	5,  // 2: korvel.v1.SubscribeRequest.groups:type_name -> korvel.v1.GroupCursor
+	6,  // 3: korvel.v1.SubscribeRequest.summary:type_name -> korvel.v1.GroupSummary
+	5,  // 4: korvel.v1.SubscribeResponse.heads:type_name -> korvel.v1.GroupCursor
+	13, // 5: korvel.v1.CommitResponse.conflict:type_name -> korvel.v1.Conflict
 	2,  // 6: korvel.v1.Conflict.records:type_name -> korvel.v1.Record
 	2,  // 7: korvel.v1.Conflict.proposals:type_name -> korvel.v1.Record
-	22, // 8: korvel.v1.AwaitUnsealResponse.missed:type_name -> korvel.v1.FetchResponse
+	23, // 8: korvel.v1.AwaitUnsealResponse.missed:type_name -> korvel.v1.FetchResponse
 	2,  // 9: korvel.v1.FetchResponse.records:type_name -> korvel.v1.Record
 	1,  // 10: korvel.v1.GetJoinResponse.kind:type_name -> korvel.v1.GetJoinResponse.Kind
 	11, // [11:11] is the sub-list for method output_type
@@ -2324,7 +2421,7 @@ func file_proto_korvel_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_group_proto_rawDesc), len(file_proto_korvel_v1_group_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
