@@ -57,7 +57,9 @@ func OpenSQLite(path string, key []byte) (*SQLite, error) {
 	if s.lock, err = acquireLock(path + "-lock"); err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", path, err)
 	}
-	s.database, err = openDatabase(path, "busy_timeout(10000)", "journal_mode(WAL)", "synchronous(FULL)", "secure_delete(ON)")
+	// On Apple systems fsync leaves data in the drive's cache, and fullfsync flushes it. Others ignore it.
+	s.database, err = openDatabase(path,
+		"busy_timeout(10000)", "journal_mode(WAL)", "synchronous(FULL)", "fullfsync(ON)", "secure_delete(ON)")
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("store: open %s: %w", path, err), s.lock.Close())
 	}
