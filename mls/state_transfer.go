@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"korvel.example/korvel/mls/wire"
 )
 
 // MemberSecrets is a member's private state in the current epoch, in a form that
@@ -115,4 +117,31 @@ func (g *Group) importPrivateKeys(secrets *MemberSecrets) error {
 		}
 	}
 	return nil
+}
+
+// MarshalPastEpochs encodes the unconsumed message keys of the retained epochs from minEpoch
+// on, which [Group.ExportSecrets] omits. The result is empty if there are none.
+func (g *Group) MarshalPastEpochs(minEpoch uint64) (encoded []byte) {
+	for _, past := range g.pastEpochs {
+		if past.context.Epoch >= minEpoch {
+			encoded = past.appendTo(encoded)
+		}
+	}
+	return encoded
+}
+
+// WithPastEpochs returns g with the result of [Group.MarshalPastEpochs] in the same epoch.
+func (g *Group) WithPastEpochs(encoded []byte) (*Group, error) {
+	return wire.Parse("past epochs", encoded, func(d *wire.Decoder) *Group {
+		next := g.DropPastEpochs()
+		for len(d.Input) > 0 && d.Err() == nil {
+			next.pastEpochs = append(next.pastEpochs, readPastEpoch(d))
+		}
+		for index, past := range next.pastEpochs {
+			expected := g.Epoch() - uint64(len(next.pastEpochs)-index)
+			d.Require(past.context.Epoch == expected && bytes.Equal(past.context.GroupID, g.Context().GroupID),
+				"entry %d is not epoch %d of this group", index, expected)
+		}
+		return next
+	})
 }

@@ -131,6 +131,9 @@ type InnerChange struct {
 
 // Commit creates an inner commit. Its path comes from fresh randomness and
 // never from an operation secret, because a removed device holds those.
+//
+// A commit that only adds has no path, so that an earlier copy of this device's
+// state can process it. See journal/store-copies.md.
 func (g *InnerGroup) Commit(change InnerChange) (*Transition, error) {
 	options := mls.CommitOptions{AuthenticatedData: newEpochAAD, OmitGroupInfo: true, Welcome: mls.GroupInfoOptions{IncludeTree: true}}
 	for _, device := range change.Remove {
@@ -142,6 +145,7 @@ func (g *InnerGroup) Commit(change InnerChange) (*Transition, error) {
 	}
 	if change.Add != nil {
 		options.Proposals = append(options.Proposals, mls.NewAddProposal(change.Add))
+		options.OmitPath = len(change.Remove) == 0
 	}
 	if change.Transfer != nil {
 		if change.Add == nil {

@@ -51,6 +51,9 @@ func (t *Transfer) AddGroupID(groupID, applicationData []byte) {
 	t.Groups = append(t.Groups, &TransferredGroup{GroupID: groupID, ApplicationData: applicationData})
 }
 
+// CountBytes returns the size of the encoding.
+func (t *Transfer) CountBytes() int { return len(t.marshal()) }
+
 // ApplyTransfer adds the epochs of transfer that the keyring does not hold.
 func (k *Keyring) ApplyTransfer(transfer *Transfer) {
 	for _, epoch := range transfer.epochs {

@@ -6,4 +6,6 @@ type Hooks struct {
 	// DisableRefresh stops all background commits and uploads, so that a test can hold groups
 	// pending. A revocation does not complete through such a device.
 	DisableRefresh bool
+	// MaxTransferBytes replaces maxTransferBytes, which only an account with thousands of groups reaches.
+	MaxTransferBytes int
 }

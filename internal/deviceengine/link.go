@@ -172,6 +172,9 @@ func (g *group) importState(ctx context.Context, transferred *virtualclient.Tran
 		}
 		imported, err := g.device.keyring.ImportGroup(transferred, tree)
 		if err == nil {
+			imported, err = imported.WithPastEpochs(cursor.PastEpochs)
+		}
+		if err == nil {
 			err = t.adoptJoin(&joinedState{Joined: virtualclient.Joined{Group: imported}, sequence: cursor.Sequence})
 		}
 		if err == nil {
@@ -187,21 +190,28 @@ func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
 	if err != nil {
 		return ID{}, err
 	}
-	if err := d.account.addDevice(ctx, keyPackage); err != nil {
+	minEpochs, err := d.shrinkTransfer(ctx)
+	if err != nil {
+		return ID{}, err
+	}
+	if err := d.account.addDevice(ctx, keyPackage, minEpochs); err != nil {
 		return ID{}, err
 	}
 	// The new device could not send from a leaf of the old last-resort package without a commit.
 	return ID(keyPackage.Leaf.SignatureKey), d.fillPool(ctx)
 }
 
-func (a *account) addDevice(ctx context.Context, keyPackage *mls.KeyPackage) error {
+func (a *account) addDevice(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[GroupID]uint64) error {
 	key := keyPackage.Leaf.SignatureKey
 	if err := a.operationMutex.lock(ctx); err != nil {
 		return err
 	}
 	defer a.operationMutex.unlock()
 	for attemptCount := 0; !readLocked(a, func() bool { return a.hasInnerLeaf(key) }); attemptCount++ {
-		if err := errors.Join(backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)), a.attemptLink(ctx, keyPackage)); err != nil {
+		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
+			return err
+		}
+		if err := a.attemptLink(ctx, keyPackage, minEpochs); err != nil {
 			return err
 		}
 	}
@@ -225,7 +235,7 @@ func (d *Device) findLinkRequest(ctx context.Context, code string) (*mls.KeyPack
 	return nil, fmt.Errorf("%w: %q", ErrUnknownLinkCode, code)
 }
 
-func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage) error {
+func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[GroupID]uint64) error {
 	if err := a.ensureCredential(ctx); err != nil {
 		return err
 	}
@@ -233,25 +243,13 @@ func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage) e
 	inner, transfer := a.inner, a.device.keyring.BeginTransfer()
 	transfer.ApplicationData = binary.AppendUvarint(nil, a.stored.Sequence)
 	a.mutex.Unlock()
-	for _, g := range a.device.getGroups() {
-		if err := g.update(func(t *transaction) error { return t.exportState(transfer) }); err != nil {
-			return err
-		}
+	if _, err := a.device.exportGroups(transfer, minEpochs); err != nil {
+		return err
 	}
 	request, err := a.prepareInnerCommit(virtualclient.InnerChange{Add: keyPackage, Transfer: transfer})
 	// The transfer lacks the derivation epoch of an inner commit that arrived meanwhile.
 	if request != nil && err == nil && readLocked(a, func() bool { return a.inner == inner }) {
 		_, err = a.submitInnerCommit(ctx, request)
-	}
-	return err
-}
-
-func (t *transaction) exportState(transfer *virtualclient.Transfer) error {
-	cursor, err := (&storepb.TransferredGroup{Sequence: t.sequence, Proposals: t.proposals, IsRemoved: t.status == statusRemoved}).MarshalVT()
-	if t.status == statusActive {
-		transfer.AddGroup(t.mls, cursor)
-	} else if t.status != statusNew {
-		transfer.AddGroupID(t.group.id[:], cursor)
 	}
 	return err
 }

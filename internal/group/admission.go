@@ -133,6 +133,8 @@ func newAdmission(previous *Epoch, public *mls.PublicGroup, record *korvelv1.Rec
 
 // addJoin records that a leaf with the credential joiner enters the group, and returns the change.
 func (a *Admission) addJoin(joiner *credential.Credential, kind korvelv1.GetJoinResponse_Kind, keyPackageRef []byte) *grouppb.MemberChange {
+	// The joiner has no keys of earlier epochs (P7).
+	a.Command.EndsMessageWindow = true
 	change := &grouppb.MemberChange{User: joiner.User, State: korvelv1.Membership_MEMBER, RevocationCount: joiner.RevocationCount, JoinKind: kind}
 	a.Command.Changes = append(a.Command.Changes, change)
 	attempt := buildAttempt(ID(a.Next.Public.Context().GroupID), joiner.User, a.Command.Record.Epoch, BuildIntentID(a.Command))

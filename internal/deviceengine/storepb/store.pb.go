@@ -571,10 +571,12 @@ func (x *Event) GetPlaintext() []byte {
 
 // TransferredGroup is the application data of a group in a state transfer.
 type TransferredGroup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Proposals     [][]byte               `protobuf:"bytes,2,rep,name=proposals,proto3" json:"proposals,omitempty"`
-	IsRemoved     bool                   `protobuf:"varint,3,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Sequence  uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Proposals [][]byte               `protobuf:"bytes,2,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	IsRemoved bool                   `protobuf:"varint,3,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	// The result of mls.Group.MarshalPastEpochs.
+	PastEpochs    []byte `protobuf:"bytes,8,opt,name=past_epochs,json=pastEpochs,proto3" json:"past_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +630,93 @@ func (x *TransferredGroup) GetIsRemoved() bool {
 		return x.IsRemoved
 	}
 	return false
+}
+
+func (x *TransferredGroup) GetPastEpochs() []byte {
+	if x != nil {
+		return x.PastEpochs
+	}
+	return nil
+}
+
+// IdempotentSend is what the device knows about the message with one idempotency key.
+type IdempotentSend struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The plaintext's HMAC under the idempotency key, which is itself not stored.
+	PlaintextMac []byte `protobuf:"bytes,1,opt,name=plaintext_mac,json=plaintextMac,proto3" json:"plaintext_mac,omitempty"`
+	// The latest korvel.v1.SendRequest, until it is accepted.
+	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Epoch   uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Zero until the message is accepted.
+	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ExpiryUnixMs  int64  `protobuf:"varint,5,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdempotentSend) Reset() {
+	*x = IdempotentSend{}
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdempotentSend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdempotentSend) ProtoMessage() {}
+
+func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdempotentSend.ProtoReflect.Descriptor instead.
+func (*IdempotentSend) Descriptor() ([]byte, []int) {
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *IdempotentSend) GetPlaintextMac() []byte {
+	if x != nil {
+		return x.PlaintextMac
+	}
+	return nil
+}
+
+func (x *IdempotentSend) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *IdempotentSend) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *IdempotentSend) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *IdempotentSend) GetExpiryUnixMs() int64 {
+	if x != nil {
+		return x.ExpiryUnixMs
+	}
+	return 0
 }
 
 var File_internal_deviceengine_storepb_store_proto protoreflect.FileDescriptor
@@ -697,12 +786,20 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06sender\x18\x06 \x01(\tR\x06sender\x12\x1c\n" +
-	"\tplaintext\x18\a \x01(\fR\tplaintext\"k\n" +
+	"\tplaintext\x18\a \x01(\fR\tplaintext\"\x8c\x01\n" +
 	"\x10TransferredGroup\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\tproposals\x18\x02 \x03(\fR\tproposals\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x03 \x01(\bR\tisRemovedB5Z3korvel.example/korvel/internal/deviceengine/storepbb\x06proto3"
+	"is_removed\x18\x03 \x01(\bR\tisRemoved\x12\x1f\n" +
+	"\vpast_epochs\x18\b \x01(\fR\n" +
+	"pastEpochs\"\xa7\x01\n" +
+	"\x0eIdempotentSend\x12#\n" +
+	"\rplaintext_mac\x18\x01 \x01(\fR\fplaintextMac\x12\x18\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12$\n" +
+	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMsB5Z3korvel.example/korvel/internal/deviceengine/storepbb\x06proto3"
 
 var (
 	file_internal_deviceengine_storepb_store_proto_rawDescOnce sync.Once
@@ -716,7 +813,7 @@ func file_internal_deviceengine_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_deviceengine_storepb_store_proto_rawDescData
 }
 
-var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_deviceengine_storepb_store_proto_goTypes = []any{
 	(*Account)(nil),          // 0: korvel.device.store.Account
 	(*Progress)(nil),         // 1: korvel.device.store.Progress
@@ -724,10 +821,11 @@ var file_internal_deviceengine_storepb_store_proto_goTypes = []any{
 	(*SentMessage)(nil),      // 3: korvel.device.store.SentMessage
 	(*Event)(nil),            // 4: korvel.device.store.Event
 	(*TransferredGroup)(nil), // 5: korvel.device.store.TransferredGroup
-	nil,                      // 6: korvel.device.store.Account.EpochSeenUnixMsEntry
+	(*IdempotentSend)(nil),   // 6: korvel.device.store.IdempotentSend
+	nil,                      // 7: korvel.device.store.Account.EpochSeenUnixMsEntry
 }
 var file_internal_deviceengine_storepb_store_proto_depIdxs = []int32{
-	6, // 0: korvel.device.store.Account.epoch_seen_unix_ms:type_name -> korvel.device.store.Account.EpochSeenUnixMsEntry
+	7, // 0: korvel.device.store.Account.epoch_seen_unix_ms:type_name -> korvel.device.store.Account.EpochSeenUnixMsEntry
 	3, // 1: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
@@ -747,7 +845,7 @@ func file_internal_deviceengine_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_deviceengine_storepb_store_proto_rawDesc), len(file_internal_deviceengine_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
