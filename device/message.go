@@ -44,6 +44,13 @@ func (d *Device) Send(ctx context.Context, id GroupID, plaintext []byte) (Positi
 	return d.engine.Send(ctx, id, plaintext)
 }
 
+// SendWithKey is Send with an idempotency key, and is safe to repeat, also after a restart. For 7 days,
+// this device's calls with the same group and key log one message and return its Position. A call
+// with another plaintext returns ErrInvalidArgument. key has 1 to 255 bytes, and should be random.
+func (d *Device) SendWithKey(ctx context.Context, id GroupID, plaintext []byte, key string) (Position, error) {
+	return d.engine.SendWithKey(ctx, id, plaintext, key)
+}
+
 // Receive waits for the next event. An event is returned only once it is durable together with the
 // state that decrypted it, and is returned again after a restart until it is acknowledged. ctx
 // ends only the wait on an empty inbox, so calls with a cancelled ctx drain the inbox.

@@ -9,6 +9,9 @@ type Encrypted struct {
 	Message    *Message
 	Epoch      uint64
 	Generation uint32
+	// RetainedKeyCount is the number of skipped or retained keys in the own ratchet. If
+	// the sender retains each key until its message is delivered, no receiver needs more.
+	RetainedKeyCount int
 }
 
 // Decrypted is an authenticated application message.

@@ -42,6 +42,8 @@ func (k *messageKeys) updateRatchet(leaf LeafIndex, contentType ContentType, upd
 type messageKey struct {
 	RetainedKey
 	reuseGuard [4]byte
+	// retainedCount is Encrypted.RetainedKeyCount, for a sending key.
+	retainedCount int
 }
 
 func (k *messageKey) computeGuardedNonce() []byte {
@@ -60,6 +62,7 @@ func (k *messageKeys) takeSendingKey(contentType ContentType, options EncryptOpt
 		if key.RetainedKey, err = r.takeKey(k.context.Suite, r.generation); options.RetainKey {
 			r.retainKeys(k.context.Suite, key.appendTo(make([]byte, 0, 48)))
 		}
+		key.retainedCount = len(r.retained) / computeRetainedKeySize(k.context.Suite)
 		return err
 	})
 	switch {
@@ -90,7 +93,7 @@ func (k *messageKeys) seal(content *authenticatedContent, options EncryptOptions
 	if message.EncryptedSenderData, err = suite.Seal(senderKey, senderNonce, message.appendSenderDataAAD(aadBuffer), senderData); err != nil {
 		return nil, fmt.Errorf("%w: sender data key: %w", ErrInvalidKey, err)
 	}
-	return &Encrypted{&Message{Private: message}, content.Epoch, key.Generation}, nil
+	return &Encrypted{&Message{Private: message}, content.Epoch, key.Generation, key.retainedCount}, nil
 }
 
 // open decrypts message and consumes its key. The caller verifies the signature.

@@ -27,13 +27,24 @@ func (s *deviceSession) newGroupCommands() []*cobra.Command {
 			s.withGroup(func(ctx context.Context, group device.GroupID, _ []string) error {
 				return s.device.LeaveGroup(ctx, group)
 			})),
-		s.newCommand("send GROUP TEXT", "Send a message", cobra.ExactArgs(2),
-			s.withGroup(func(ctx context.Context, group device.GroupID, text []string) error {
-				return s.printPosition(s.device.Send(ctx, group, []byte(text[0])))
-			})),
+		s.newSendCommand(),
 		s.newCommand("receive", "Print the unread events", cobra.NoArgs, s.withDevice(s.printUnreadEvents)),
 		s.newCommand("listen", "Stay online and print events until interrupted", cobra.NoArgs, s.withDevice(s.printEvents)),
 	}
+}
+
+func (s *deviceSession) newSendCommand() (command *cobra.Command) {
+	const keyFlag = "idempotency-key"
+	var key string
+	command = s.newCommand("send GROUP TEXT", "Send a message", cobra.ExactArgs(2),
+		s.withGroup(func(ctx context.Context, group device.GroupID, text []string) error {
+			if command.Flags().Changed(keyFlag) {
+				return s.printPosition(s.device.SendWithKey(ctx, group, []byte(text[0]), key))
+			}
+			return s.printPosition(s.device.Send(ctx, group, []byte(text[0])))
+		}))
+	command.Flags().StringVar(&key, keyFlag, "", "repeating the command with this key within 7 days sends no second message")
+	return command
 }
 
 // withGroup parses the first argument as a group ID and syncs that group.

@@ -60,8 +60,9 @@ func TestDeviceCommands(t *testing.T) {
 	}
 	requireSubstring(string(linkOutput), phoneID)
 
-	runCommand("ama", "send", group, "clear \x1b[2J")
+	position := runCommand("ama", "send", group, "clear \x1b[2J", "--idempotency-key", "first")
 	requireSubstring(runCommand("phone", "receive"), `"clear \x1b[2J"`)
+	requireSubstring(runCommand("ama", "send", group, "clear \x1b[2J", "--idempotency-key", "first"), position)
 	if output := runCommand("phone", "receive"); output != "" {
 		t.Fatalf("a second receive printed %q", output)
 	}

@@ -32,6 +32,7 @@ type Device struct {
 	account    *account
 	writer     *persist.Writer
 	inbox      inbox
+	sendLog    sendLog
 	refresher  refresher
 	stateCache stateCache
 	// repairChanged is broadcast when groupView.awaitsRepair of any group may have changed.

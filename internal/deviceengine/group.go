@@ -183,6 +183,8 @@ type group struct {
 	view  groupView
 	// queue holds received records after view.sequence, sorted. Its elements are never overwritten.
 	queue []*korvelv1.Record
+	// sendWindow is nil while no Send is running.
+	sendWindow *sendWindow
 	// timerTime is the due time of the latest upkeep timer.
 	timerTime int64
 	// lossCount counts the recent losses of the state, for the backoff between resyncs.

@@ -1,6 +1,8 @@
 package deviceengine
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,78 +18,164 @@ import (
 // MaxPlaintextBytes bounds the plaintext of one message.
 const MaxPlaintextBytes = korvelv1.MaxMessageBytes - 1<<10
 
-// errCommitFirst reports that the leaf is stale or that proposals are waiting.
-var errCommitFirst = errors.New("device: a commit must precede the message")
+var (
+	// errCommitFirst reports that the leaf is stale or that proposals are waiting.
+	errCommitFirst = errors.New("device: a commit must precede the message")
+	// errKeyLimit reports that too many of the leaf's message keys have no message in the applied log.
+	errKeyLimit = errors.New("device: too many unused message keys")
+)
+
+// outgoingMessage is one call of Send.
+type outgoingMessage struct {
+	group     *group
+	window    *sendWindow
+	plaintext []byte
+	// idempotency is nil for a call without an idempotency key.
+	idempotency *idempotentSend
+}
 
 // Send encrypts plaintext for the group and returns once the message is durable in its log.
 func (d *Device) Send(ctx context.Context, id GroupID, plaintext []byte) (Position, error) {
+	return d.sendMessage(ctx, id, plaintext, nil)
+}
+
+func (d *Device) sendMessage(ctx context.Context, id GroupID, plaintext []byte, entry *idempotentSend) (Position, error) {
 	if len(plaintext) > MaxPlaintextBytes {
-		return Position{}, fmt.Errorf("%w: plaintext has %d bytes, the limit is %d", ErrInvalidArgument, len(plaintext), MaxPlaintextBytes)
+		return Position{}, fmt.Errorf("%w: plaintext has %d bytes, the limit is %d",
+			ErrInvalidArgument, len(plaintext), MaxPlaintextBytes)
 	}
 	if err := d.waitUntilResumed(ctx); err != nil {
 		return Position{}, err
 	}
 	g := d.getOrAddGroup(id)
 	defer g.schedule()
+	m := &outgoingMessage{group: g, window: g.openSendWindow(), plaintext: plaintext, idempotency: entry}
+	defer g.closeSendWindow()
+	if m.window.slots.Acquire(ctx, 1) != nil {
+		return Position{}, context.Cause(ctx)
+	}
+	defer m.window.slots.Release(1)
+	if m.idempotency != nil {
+		return m.sendOnce(ctx)
+	}
+	return m.sendUntilAccepted(ctx)
+}
+
+// isOutdatedMessage reports a refusal after which the log has no copy of the request and never will.
+func isOutdatedMessage(err error) bool {
+	return hasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_DUPLICATE_GENERATION, korvelv1.Error_EXPIRED,
+		korvelv1.Error_NOT_MEMBER, korvelv1.Error_GROUP_SEALED)
+}
+
+func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, error) {
 	// A restored store would repeat the generations of the messages sent since its backup.
-	needsSync := g.getView().isUnverified
+	needsSync := m.group.getView().isUnverified
 	for attemptCount := 1; ; attemptCount++ {
-		prepare := g.ensureCurrent
+		prepare := m.group.ensureCurrent
 		if needsSync {
-			prepare = g.sync
+			prepare = m.syncGroup
 		}
 		if err := prepare(ctx); err != nil {
 			return Position{}, err
 		}
-		epoch := g.getView().epoch
-		position, err := g.attemptSend(ctx, plaintext)
-		needsSync = hasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_DUPLICATE_GENERATION, korvelv1.Error_EXPIRED, korvelv1.Error_NOT_MEMBER)
-		switch {
-		case isAnyError(err, errCommitFirst, virtualclient.ErrNotEpochMember, virtualclient.ErrUnknownEpoch, mls.ErrGenerationLimit):
-			_, err = g.commit(ctx, commitPlan{isObsolete: func(view groupView) bool { return view.epoch > epoch && attemptCount == 1 }})
-		case hasCode(err, korvelv1.Error_STALE_CREDENTIAL):
-			err = d.account.sync(ctx)
-		case needsSync || errors.Is(err, errNotActive):
-			err = nil
-		default:
+		position, err := m.attemptSend(ctx)
+		needsSync = isOutdatedMessage(err)
+		if !needsSync && !isAnyError(err, errNotActive, errStateChanged) {
 			return position, err
 		}
-		if err := errors.Join(err, backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount-1, maxConflictDelay))); err != nil {
+		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount-1, maxConflictDelay)); err != nil {
 			return Position{}, err
 		}
 	}
 }
 
-func (g *group) attemptSend(ctx context.Context, plaintext []byte) (position Position, err error) {
-	d, request := g.device, &korvelv1.SendRequest{}
-	err = g.updateActive(func(t *transaction) error {
+func (m *outgoingMessage) attemptSend(ctx context.Context) (Position, error) {
+	request, epoch, err := m.prepareRequest(ctx)
+	if err != nil {
+		return Position{}, err
+	}
+	if m.idempotency != nil {
+		m.idempotency.saveRequest(request, epoch)
+	}
+	// The ratchet's advance is durable before the ciphertext leaves, so a crash repeats no key.
+	if err := m.group.device.writer.Flush(ctx); err != nil {
+		return Position{}, err
+	}
+	return m.group.submitMessage(ctx, request, epoch)
+}
+
+// prepareRequest encrypts the message. If a commit must come first, it makes that instead and
+// returns errStateChanged.
+func (m *outgoingMessage) prepareRequest(ctx context.Context) (_ *korvelv1.SendRequest, epoch uint64, _ error) {
+	if m.window.turn.Acquire(ctx, 1) != nil {
+		return nil, 0, context.Cause(ctx)
+	}
+	defer m.window.turn.Release(1)
+	credentialEpoch := m.group.getView().credentialEpoch
+	request, epoch, err := m.encryptRequest(maxUnusedKeys)
+	if errors.Is(err, errKeyLimit) {
+		// Some of those keys may belong to messages that are in the log but not applied.
+		if err := m.group.sync(ctx); err != nil {
+			return nil, 0, err
+		}
+		request, epoch, err = m.encryptRequest(maxUnusedKeysAfterSync)
+	}
+	// Another member's commit cannot give this device a leaf from which it may send.
+	needsLeaf := isAnyError(err, virtualclient.ErrNotEpochMember, virtualclient.ErrUnknownEpoch)
+	if needsLeaf || isAnyError(err, errCommitFirst, errKeyLimit, mls.ErrGenerationLimit) {
+		_, err = m.group.commit(ctx, commitPlan{isObsolete: func(view groupView) bool {
+			if needsLeaf || view.revocationCount < m.group.device.account.revocationCount.Load() {
+				return view.credentialEpoch > credentialEpoch
+			}
+			return view.epoch > epoch
+		}})
+		return nil, 0, cmp.Or(err, errStateChanged)
+	}
+	return request, epoch, err
+}
+
+// encryptRequest returns errKeyLimit unless the own ratchet retains fewer than keyLimit keys.
+func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRequest, epoch uint64, err error) {
+	d := m.group.device
+	err = m.group.updateActive(func(t *transaction) error {
+		epoch = t.epoch
 		if t.revocationCount < d.account.revocationCount.Load() || t.repairTime != 0 || len(t.proposed) > 0 {
 			return errCommitFirst
 		}
 		// The sending key is retained: if a sibling's message takes this generation, it decrypts that.
-		next, encrypted, err := d.keyring.Encrypt(t.mls, plaintext, nil)
+		next, encrypted, err := d.keyring.Encrypt(t.mls, m.plaintext, nil)
 		if err != nil {
 			return err
+		} else if encrypted.RetainedKeyCount > keyLimit {
+			return errKeyLimit
 		}
-		t.mls, position.Epoch = next, encrypted.Epoch
-		request.Message, request.GenerationId, request.AfterSequence = encrypted.Message.Marshal(), encrypted.GenerationID, t.sequence
+		t.mls = next
+		request = &korvelv1.SendRequest{
+			Message: encrypted.Message.Marshal(), GenerationId: encrypted.GenerationID, AfterSequence: t.sequence,
+		}
 		if !d.config.DeliverOwnMessages {
-			sent := &storepb.SentMessage{Digest: computeMessageDigest(request.Message), Epoch: encrypted.Epoch, Generation: encrypted.Generation}
-			t.sentMessages = append(slices.Clip(t.sentMessages), sent)
+			t.sentMessages = append(slices.Clip(t.sentMessages), &storepb.SentMessage{
+				Digest: computeMessageDigest(request.Message), Epoch: epoch, Generation: encrypted.Generation,
+			})
 		}
 		return nil
 	})
-	if err != nil {
-		return Position{}, err
-	}
-	// The ratchet's advance is durable before the ciphertext leaves, so a crash repeats no key.
-	if err := d.writer.Flush(ctx); err != nil {
-		return Position{}, err
-	}
+	return request, epoch, err
+}
+
+// submitMessage sends request, which was encrypted in epoch.
+func (g *group) submitMessage(ctx context.Context, request *korvelv1.SendRequest, epoch uint64) (Position, error) {
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Send{Send: request}})
+	if hasCode(err, korvelv1.Error_DUPLICATE_GENERATION) {
+		digest := computeMessageDigest(request.Message)
+		// The next attempt meets any error of this update again.
+		_ = g.updateActive(func(t *transaction) error {
+			t.removeSentMessages(func(sent *storepb.SentMessage) bool { return bytes.Equal(sent.Digest, digest) })
+			return nil
+		})
+	}
 	if err != nil {
 		return Position{}, err
 	}
-	position.Sequence = response.GetSend().GetSequence()
-	return position, nil
+	return Position{Sequence: response.GetSend().GetSequence(), Epoch: epoch}, nil
 }

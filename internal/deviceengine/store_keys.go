@@ -14,6 +14,8 @@ const (
 	statePrefix      = "state/"
 	chunkPrefix      = "chunk/"
 	deltaPrefix      = "delta/"
+	sentPrefix       = "sent/"
+	sentCleanupKey   = "sent-cleanup"
 	inboxPrefix      = "inbox/"
 )
 

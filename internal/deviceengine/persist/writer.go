@@ -196,8 +196,8 @@ func (w *Writer) WaitForCapacity(ctx context.Context) error {
 	return nil
 }
 
-// Get returns the newest value of key, written or not. A missing key is an error.
-func (w *Writer) Get(key string) ([]byte, error) {
+// Find returns the newest value of key, written or not, or nil if key is absent.
+func (w *Writer) Find(key string) ([]byte, error) {
 	value, isQueued, err := w.getQueued(key)
 	if err == nil && !isQueued {
 		value, err = w.store.Get(key)
@@ -205,10 +205,21 @@ func (w *Writer) Get(key string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: reading key %q: %w", ErrStorage, key, err)
 	}
-	if value == nil {
+	return value, nil
+}
+
+// Get is Find for a key that must exist.
+func (w *Writer) Get(key string) ([]byte, error) {
+	value, err := w.Find(key)
+	if err == nil && value == nil {
 		return nil, fmt.Errorf("%w: key %q is missing", ErrStorage, key)
 	}
-	return value, nil
+	return value, err
+}
+
+// ScanKeys visits the keys with prefix that have reached the store, until visit returns an error.
+func (w *Writer) ScanKeys(prefix string, visit func(key string) error) error {
+	return w.store.Scan(prefix, func(key string, _ []byte) error { return visit(key) })
 }
 
 func (w *Writer) getQueued(key string) (value []byte, isQueued bool, err error) {

@@ -1,0 +1,156 @@
+package deviceengine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"strconv"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/deviceengine/persist"
+	"korvel.example/korvel/internal/deviceengine/storepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	maxIdempotencyKeyBytes = 255
+	idempotencyKeyLifetime = 7 * 24 * time.Hour
+	sendLogCleanupInterval = 24 * time.Hour
+)
+
+// SendWithKey is Send, but the calls with one group and key log one message.
+func (d *Device) SendWithKey(ctx context.Context, id GroupID, plaintext []byte, key string) (Position, error) {
+	if len(key) == 0 || len(key) > maxIdempotencyKeyBytes {
+		return Position{}, fmt.Errorf("%w: idempotency key has %d bytes, expected 1 to %d",
+			ErrInvalidArgument, len(key), maxIdempotencyKeyBytes)
+	}
+	return d.sendMessage(ctx, id, plaintext, &idempotentSend{device: d, key: key})
+}
+
+// sendLog holds a storepb.IdempotentSend for each idempotency key.
+type sendLog struct {
+	// lockedKeys maps the store keys in use to channels that are closed on release.
+	lockedKeys  sync.Map
+	cleanupTask task
+	writerOnce  sync.Once
+	writer      *persist.Writer
+}
+
+// getSendLogWriter returns the device's writer, or one in memory if the device has no store.
+func (d *Device) getSendLogWriter() *persist.Writer {
+	d.sendLog.writerOnce.Do(func() { d.sendLog.writer = cmp.Or(d.writer, persist.NewWriter(store.NewMemory(), d.stop)) })
+	return d.sendLog.writer
+}
+
+// idempotentSend is a locked entry of the sendLog.
+type idempotentSend struct {
+	device        *Device
+	key, storeKey string
+	stored        storepb.IdempotentSend
+}
+
+// useEntry loads the entry at s.storeKey, if there is one, and calls use with that key locked.
+func (s *idempotentSend) useEntry(ctx context.Context, use func() error) error {
+	released := make(chan struct{})
+	for {
+		holder, isLocked := s.device.sendLog.lockedKeys.LoadOrStore(s.storeKey, released)
+		if !isLocked {
+			break
+		} else if err := waitForChannel(ctx, holder.(chan struct{})); err != nil {
+			return err
+		}
+	}
+	defer close(released)
+	defer s.device.sendLog.lockedKeys.Delete(s.storeKey)
+	value, err := s.device.getSendLogWriter().Find(s.storeKey)
+	if err != nil {
+		return err
+	} else if err := s.stored.UnmarshalVT(value); err != nil {
+		return fmt.Errorf("%w: decoding key %q: %w", ErrStorage, s.storeKey, err)
+	}
+	return use()
+}
+
+func (s *idempotentSend) saveEntry() {
+	s.stored.ExpiryUnixMs = time.Now().Add(idempotencyKeyLifetime).UnixMilli()
+	s.device.getSendLogWriter().Enqueue([]store.Change{encodeChange(s.storeKey, &s.stored)})
+}
+
+// saveRequest queues request for the store. It must be durable before it is submitted.
+func (s *idempotentSend) saveRequest(request *korvelv1.SendRequest, epoch uint64) {
+	s.stored.Request, s.stored.Epoch = encodeChange("", request).Value, epoch
+	s.saveEntry()
+}
+
+// sendOnce is sendUntilAccepted, unless an earlier call with the same key has logged the message.
+func (m *outgoingMessage) sendOnce(ctx context.Context) (position Position, err error) {
+	d, s := m.group.device, m.idempotency
+	defer d.scheduleTask(&d.sendLog.cleanupTask, d.cleanSendLog)
+	s.storeKey = fmt.Sprintf("%s%s/%x", sentPrefix, m.group.id, sha256.Sum256([]byte("korvel idempotency key "+s.key)))
+	mac := hmac.New(sha256.New, []byte(s.key))
+	mac.Write(m.plaintext)
+	err = s.useEntry(ctx, func() (err error) {
+		if s.stored.PlaintextMac != nil && !hmac.Equal(s.stored.PlaintextMac, mac.Sum(nil)) {
+			return fmt.Errorf("%w: idempotency key %q was used with another plaintext", ErrInvalidArgument, s.key)
+		}
+		s.stored.PlaintextMac = mac.Sum(nil)
+		position, err = m.resumeSend(ctx)
+		if err == nil {
+			s.stored.Request, s.stored.Sequence = nil, position.Sequence
+			s.saveEntry()
+		}
+		return err
+	})
+	return position, err
+}
+
+// resumeSend submits the stored request again, which the service recognises if it has logged it. The
+// message is encrypted again only after a refusal, so at most one of its requests can be accepted.
+func (m *outgoingMessage) resumeSend(ctx context.Context) (Position, error) {
+	stored := &m.idempotency.stored
+	if stored.Sequence != 0 {
+		return Position{Sequence: stored.Sequence, Epoch: stored.Epoch}, nil
+	}
+	if len(stored.Request) > 0 {
+		request := &korvelv1.SendRequest{}
+		if err := request.UnmarshalVT(stored.Request); err != nil {
+			return Position{}, fmt.Errorf("%w: decoding the request in key %q: %w", ErrStorage, m.idempotency.storeKey, err)
+		}
+		position, err := m.group.submitMessage(ctx, request, stored.Epoch)
+		if !isOutdatedMessage(err) {
+			return position, err
+		}
+	}
+	return m.sendUntilAccepted(ctx)
+}
+
+// cleanSendLog is the background work that deletes expired entries.
+func (d *Device) cleanSendLog(ctx context.Context) error {
+	return d.deleteExpiredSends(ctx, time.Now())
+}
+
+// deleteExpiredSends scans the sendLog at most once in each sendLogCleanupInterval.
+func (d *Device) deleteExpiredSends(ctx context.Context, now time.Time) error {
+	writer, interval := d.getSendLogWriter(), strconv.AppendInt(nil, now.Truncate(sendLogCleanupInterval).Unix(), 10)
+	if cleaned, err := writer.Find(sentCleanupKey); err != nil || bytes.Equal(cleaned, interval) {
+		return err
+	}
+	err := writer.ScanKeys(sentPrefix, func(key string) error {
+		s := &idempotentSend{device: d, storeKey: key}
+		return s.useEntry(ctx, func() error {
+			if s.stored.ExpiryUnixMs < now.UnixMilli() {
+				writer.Enqueue([]store.Change{{Key: key}})
+			}
+			return ctx.Err()
+		})
+	})
+	if err == nil {
+		writer.Enqueue([]store.Change{{Key: sentCleanupKey, Value: interval}})
+	}
+	return err
+}

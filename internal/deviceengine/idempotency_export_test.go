@@ -1,0 +1,11 @@
+package deviceengine
+
+import (
+	"context"
+	"time"
+)
+
+// DeleteExpiredSends runs the cleanup of idempotency keys as if the time were now.
+func (d *Device) DeleteExpiredSends(ctx context.Context, now time.Time) error {
+	return d.deleteExpiredSends(ctx, now)
+}
