@@ -69,6 +69,14 @@ func checkSupported[T negotiable](kind string, required, supported []T) error {
 	return nil
 }
 
+func (e Extensions) listTypes() []ExtensionType {
+	types := make([]ExtensionType, len(e))
+	for i, extension := range e {
+		types[i] = extension.Type
+	}
+	return types
+}
+
 // componentLists holds the app_components and safe_aad components: supported
 // components in a leaf, required components in a GroupContext.
 type componentLists struct {
@@ -116,13 +124,9 @@ func parseRequirements(extensions Extensions) (required requirements, err error)
 // checkLeaf checks the capabilities of leaf against its own content and against r.
 func (r *requirements) checkLeaf(leaf *LeafNode) error {
 	supported := &leaf.Capabilities
-	present := make([]ExtensionType, len(leaf.Extensions))
-	for i, extension := range leaf.Extensions {
-		present[i] = extension.Type
-	}
 	lists, err := parseComponentLists(leaf.Extensions)
 	err = cmp.Or(err,
-		checkSupported("leaf extension", present, supported.Extensions),
+		checkSupported("leaf extension", leaf.Extensions.listTypes(), supported.Extensions),
 		checkSupported("credential type", []CredentialType{leaf.Credential.Type}, supported.Credentials),
 		checkSupported("required extension", r.Extensions, supported.Extensions),
 		checkSupported("required proposal type", r.Proposals, supported.Proposals),

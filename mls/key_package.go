@@ -109,7 +109,7 @@ func (k *KeyPackage) checkLifetime(config *Config) error {
 	return nil
 }
 
-// validateKeyPackage applies RFC 9420 section 10.1.
+// validateKeyPackage applies RFC 9420 sections 10 and 10.1.
 func (v *leafValidator) validateKeyPackage(k *KeyPackage) error {
 	if k.Suite != v.suite {
 		return fmt.Errorf("%w: cipher suite %d, expected %d", ErrInvalidKeyPackage, k.Suite.ID(), v.suite.ID())
@@ -119,6 +119,7 @@ func (v *leafValidator) validateKeyPackage(k *KeyPackage) error {
 	}
 	_, dictionaryErr := k.Extensions.parseDictionary()
 	err := cmp.Or(dictionaryErr, k.Extensions.checkUniqueTypes(),
+		checkSupported("KeyPackage extension", k.Extensions.listTypes(), k.Leaf.Capabilities.Extensions),
 		checkPublicKey(v.suite, "init_key", k.InitKey),
 		k.Leaf.checkSource(LeafSourceKeyPackage), v.verifyKeyPackageSignatures(k), v.validateContent(k.Leaf, nil))
 	if err != nil {

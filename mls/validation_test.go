@@ -220,6 +220,11 @@ func TestVerifyKeyPackage(t *testing.T) {
 		"expired":            {ErrInvalidKeyPackage, func(o *KeyPackageOptions) { o.Leaf.Lifetime = Lifetime{1, uint64(time.Now().Unix() - 60)} }},
 		"equal keys":         {ErrInvalidKeyPackage, func(o *KeyPackageOptions) { o.InitKey, o.Leaf.EncryptionKey = sharedKey, sharedKey }},
 		"low-order init key": {ErrInvalidKey, func(o *KeyPackageOptions) { o.InitKey = KeyPair{Private: []byte{1}, Public: lowOrderPoint} }},
+		"unlisted extension": {ErrUnsupported, func(o *KeyPackageOptions) { o.Extensions = Extensions{{Type: 0xf001}} }},
+		"listed unknown extension": {nil, func(o *KeyPackageOptions) {
+			o.Extensions, o.Leaf.Capabilities = Extensions{{Type: 0xf001}}, new(NewCapabilities(g.suite, o.Leaf.Credential.Type))
+			o.Leaf.Capabilities.Extensions = append(o.Leaf.Capabilities.Extensions, 0xf001)
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			options := KeyPackageOptions{Leaf: g.newLeafOptions()}
