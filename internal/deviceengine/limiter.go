@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -58,17 +59,26 @@ func newCPULimiter(slotCount int) *cpuLimiter {
 
 // run calls work in a slot, at the priority of ctx. The caller must hold no state mutex, and work
 // must not wait for the network. work runs on the slot's goroutine, so callers keep small stacks.
+// If ctx ends while work is queued, run returns at once and work is never called.
 func (l *cpuLimiter) run(ctx context.Context, work func() error) error {
 	level, _ := ctx.Value(priorityKey{}).(priority)
 	result := make(chan error, 1)
+	// Whichever of the slot and the caller sets isDecided first determines whether work is called.
+	var isDecided atomic.Bool
 	l.submit(level, func() {
-		if ctx.Err() != nil {
-			result <- context.Cause(ctx)
-		} else {
+		if ctx.Err() == nil && !isDecided.Swap(true) {
 			result <- work()
 		}
 	})
-	return <-result
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		if isDecided.Swap(true) {
+			return <-result
+		}
+		return context.Cause(ctx)
+	}
 }
 
 // submit is run for a caller that does not wait.

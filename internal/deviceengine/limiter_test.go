@@ -1,6 +1,8 @@
 package deviceengine
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -73,4 +75,36 @@ func TestCommitBeforeMissingRecordsHasThePriorityOfMessages(t *testing.T) {
 			t.Errorf("with head %d, no job was queued at priority %d", head, expected)
 		}
 	}
+}
+
+func TestQueuedWorkEndsAtItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, start := newCPULimiter(1), time.Now()
+		limiter.submit(priorityRefresh, func() { time.Sleep(time.Minute) })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := limiter.run(ctx, func() error {
+			t.Error("the work ran after its deadline")
+			return nil
+		})
+		if elapsed := time.Since(start); elapsed != time.Second || !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("run returned %v after %s, expected the deadline's error after 1s", err, elapsed)
+		}
+		time.Sleep(2 * time.Minute)
+	})
+}
+
+func TestStartedWorkOutlastsItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := newCPULimiter(1).run(ctx, func() error {
+			time.Sleep(time.Minute)
+			return nil
+		})
+		if err != nil {
+			t.Errorf("run returned %v, expected the result of the work", err)
+		}
+		time.Sleep(2 * slotIdleTimeout)
+	})
 }
