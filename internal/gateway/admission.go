@@ -2,10 +2,9 @@ package gateway
 
 import (
 	"cmp"
-	"hash/maphash"
 	"runtime"
-	"sync/atomic"
 
+	"korvel.example/korvel/internal/gateway/flowcontrol"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -15,11 +14,6 @@ const (
 	inactiveSessionDivisor     = 10
 	maxSessionsPerConnection   = 16384
 	maxSubscriptionsPerSession = 65536
-	// requestOverheadBytes is charged for each request in addition to its size.
-	requestOverheadBytes = 4 << 10
-	// fairShareBytes is what a session or group may have in flight before it yields to others.
-	fairShareBytes   = 8 * requestOverheadBytes
-	groupBucketCount = 1 << 14
 )
 
 // Limits bounds the memory of a Gateway. A zero field takes the default in parentheses.
@@ -51,94 +45,18 @@ func (l Limits) WithDefaults() Limits {
 	}
 }
 
-// usage is the cost, in bytes, of the requests in flight in one scope.
-type usage = atomic.Int64
-
-// admission sheds requests before they reach a shard. One session, one group and one unavailable
-// shard can each occupy only a fraction of the node's budget.
-type admission struct {
-	maxBytes int64
-	seed     maphash.Seed
-	node     usage
-	groups   [groupBucketCount]usage
-	// Each of these has the budget of one shard.
-	authentications, longPolls usage
-	// subscriptions has the budget of a node, apart from node. Those of a failed node's devices
-	// therefore wait here without retries, and make no other request wait or fail.
-	subscriptions usage
-
-	admittedCount, refusedCount, retryDelay atomic.Int64
-}
-
-// permit is the share of the budgets that one request holds. Only node and session are never nil.
-type permit struct {
-	cost                                  int64
-	node, session, shard, group, priority *usage
-}
-
-func (a *admission) newPermit(s *session, byteCount int) permit {
-	return permit{cost: int64(byteCount) + requestOverheadBytes, node: &a.node, session: &s.usage}
-}
-
-func (a *admission) newSubscriptionPermit(s *session, byteCount int) permit {
-	return permit{cost: int64(byteCount) + requestOverheadBytes, node: &a.subscriptions, session: &s.subscriptionUsage}
-}
-
-// countBytes returns the cost of all requests in flight.
-func (a *admission) countBytes() int64 { return a.node.Load() + a.subscriptions.Load() }
-
-func (a *admission) getMaxShardBytes() int64 { return a.maxBytes / 4 }
-
-func (a *admission) getGroupUsage(id []byte) *usage {
-	return &a.groups[maphash.Bytes(a.seed, id)%groupBucketCount]
-}
-
-// findExhaustedScope returns the name of a scope that cannot take p, or "". A scope below its
-// limit takes a request of any size.
-func (a *admission) findExhaustedScope(p permit, hasPriority bool) string {
-	node, session := p.node.Load(), p.session.Load()
-	switch {
-	case hasPriority && session < a.maxBytes/4 && node < 2*a.maxBytes:
-		return ""
-	case session >= a.maxBytes/8, session >= fairShareBytes && node >= a.maxBytes/2:
-		return "session"
-	case p.group != nil && p.group.Load() >= a.maxBytes/16:
-		return "group"
-	case p.shard != nil && p.shard.Load() >= a.getMaxShardBytes():
-		return "shard"
-	case node >= a.maxBytes:
-		return "node"
-	}
-	return ""
-}
-
-func (p permit) release() { p.addUsage(-p.cost) }
-
-func (p permit) addUsage(delta int64) {
-	for _, scope := range [...]*usage{p.node, p.session, p.shard, p.group, p.priority} {
-		if scope != nil {
-			scope.Add(delta)
-		}
-	}
-}
-
-func (p permit) exceedsFairShare() bool {
-	return p.session.Load()-p.cost >= fairShareBytes || p.group != nil && p.group.Load()-p.cost >= fairShareBytes
-}
-
-// acquirePermit charges p to its scopes, or returns an OVERLOADED error.
-func (g *Gateway) acquirePermit(p permit, hasPriority bool) *korvelv1.Error {
-	if scope := g.admission.findExhaustedScope(p, hasPriority); scope != "" {
+// admitRequest charges request to ticket, or returns an OVERLOADED error.
+func (g *Gateway) admitRequest(ticket *flowcontrol.Ticket, request flowcontrol.Request) *korvelv1.Error {
+	scope := g.flow.Admit(ticket, request)
+	if scope != "" {
 		return g.shedRequest(scope, "the "+scope+" has too many requests in flight")
 	}
-	p.addUsage(p.cost)
-	g.admission.admittedCount.Add(1)
 	return nil
 }
 
 // shedRequest counts a refusal and returns its error.
 func (g *Gateway) shedRequest(limit, message string) *korvelv1.Error {
 	g.metrics.shedRequests.WithLabelValues(limit).Inc()
-	g.admission.refusedCount.Add(1)
-	return &korvelv1.Error{Code: korvelv1.Error_OVERLOADED, Message: message, RetryAfterMs: uint32(g.admission.getRetryDelay().Milliseconds())}
+	retryAfter := uint32(flowcontrol.RetryDelay.Milliseconds())
+	return &korvelv1.Error{Code: korvelv1.Error_OVERLOADED, Message: message, RetryAfterMs: retryAfter}
 }

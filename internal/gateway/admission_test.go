@@ -2,19 +2,19 @@ package gateway
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/gateway/flowcontrol"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-var smallLimits = Limits{MaxRequestBytes: 512 * requestOverheadBytes}
+var smallLimits = Limits{MaxRequestBytes: 512 * flowcontrol.RequestOverheadBytes}
 
 // sendUntilRefused sends to the groups that selectGroup returns, whose shards must not reply.
 func (s *testSession) sendUntilRefused(selectGroup func() groupID) *korvelv1.Response {
@@ -73,9 +73,9 @@ func TestRevocationAndRefreshPassSaturatedNode(t *testing.T) {
 		}
 		b.interceptReply.Store(nil)
 		phone.expectCode(buildCommit(testGroup, 1), korvelv1.Error_OVERLOADED)
-		reconnecting := client.newSession("reconnecting")
-		reconnecting.expectCode(reconnecting.buildAuthentication(), korvelv1.Error_OVERLOADED)
-		reconnecting.expectCode(buildFetch(testGroup), korvelv1.Error_OVERLOADED)
+		reporter := client.openSession("cold reporter")
+		reporter.expectCode(&korvelv1.Request{Body: &korvelv1.Request_SyncAccount{SyncAccount: &korvelv1.SyncAccountRequest{}}}, codeSuccess)
+		reporter.expectCode(buildFetch(testGroup), korvelv1.Error_OVERLOADED)
 		phone.expectCode(buildPing(), codeSuccess)
 		phone.expectCode(&korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{}}}, codeSuccess)
 
@@ -136,6 +136,7 @@ func TestSessionLimits(t *testing.T) {
 		other := client.openSession("ama")
 		last := client.newSession("yaw")
 		last.expectCode(last.buildAuthentication(), korvelv1.Error_OVERLOADED)
+		last.expectCode(buildFetch(testGroup), korvelv1.Error_OVERLOADED)
 		other.expectCode(&korvelv1.Request{Body: &korvelv1.Request_CloseSession{CloseSession: &korvelv1.CloseSessionRequest{}}}, codeSuccess)
 		last.expectCode(last.buildAuthentication(), codeSuccess)
 	})
@@ -176,34 +177,6 @@ func TestOverloadKeepsSharedQueueShort(t *testing.T) {
 			t.Error("expected 95% utilisation with at most one second of queue")
 		}
 	})
-}
-
-func TestWindowRecoversAfterCongestion(t *testing.T) {
-	const maxSize = initialWindowSize
-	w, now := newWindow(otherLatencyTarget, minWindowSize, maxSize), readClock()
-	groupMask := uint64(1)
-	runIntervals := func(latency time.Duration, activeCount int) int {
-		for range 12 {
-			w.activeCount = activeCount + 1
-			w.releaseSlot(now, now+latency, true, groupMask)
-			w.adjustSize(now)
-		}
-		return w.size
-	}
-	runIntervals(time.Millisecond, 0)
-	if size := runIntervals(time.Second, 100); size != maxSize {
-		t.Errorf("slow commits of one group reduced the size to %d", size)
-	}
-	groupMask = math.MaxUint64
-	if size := runIntervals(time.Second, 2); size != maxSize {
-		t.Errorf("single slow requests reduced the size to %d", size)
-	}
-	if size := runIntervals(time.Second, minWindowSize); size != minWindowSize {
-		t.Errorf("the size under congestion is %d, expected %d", size, minWindowSize)
-	}
-	if size := runIntervals(0, minWindowSize); size != maxSize {
-		t.Errorf("the size after congestion is %d, expected %d", size, maxSize)
-	}
 }
 
 // The shards have unlimited capacity, and a latency that depends only on the time.
@@ -270,9 +243,9 @@ func TestFetchBurstIsNeitherShedNorQueuedAtShards(t *testing.T) {
 // Windows that share a bottleneck get unequal shares of it, so the reads of one may wait for the whole burst.
 func TestReadsAreShedOnlyIfTheirShardStopsServing(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
-		const servedCount = int(2 * queueTimeout / controlInterval)
+		const servedCount = int(2 * flowcontrol.StallTimeout / controlInterval)
 		var sessions []*testSession
-		for index := range 3 * initialWindowSize {
+		for index := range 3 * flowcontrol.InitialWindowCount {
 			sessions = append(sessions, connectClient(t, g).openSession(fmt.Sprint("user", index)))
 		}
 		replies, lastID := b.holdReplies(servicepb.MethodDeviceRequest), uint64(0)
@@ -285,7 +258,7 @@ func TestReadsAreShedOnlyIfTheirShardStopsServing(t *testing.T) {
 			(<-replies)()
 		}
 		synctest.Wait()
-		if count := int(g.admission.node.Load() / requestOverheadBytes); count != len(sessions)-servedCount {
+		if count := int(g.flow.GetPoolBytes(flowcontrol.Read) / flowcontrol.RequestOverheadBytes); count != len(sessions)-servedCount {
 			t.Fatalf("%d reads are unanswered, expected %d", count, len(sessions)-servedCount)
 		}
 		sessions[len(sessions)-1].expectResponseCode(lastID, korvelv1.Error_OVERLOADED)
@@ -293,13 +266,9 @@ func TestReadsAreShedOnlyIfTheirShardStopsServing(t *testing.T) {
 }
 
 // fillWindow makes heavy occupy every slot of testGroup's window, and queue as many requests again.
-func fillWindow(b *backend, g *Gateway, heavy *testSession) (replies <-chan func(), lastID uint64) {
-	w := g.shardWindows[servicepb.LocateGroup(testLayout, testGroup[:])].send
-	w.mutex.Lock()
-	w.size, w.maxSize = minWindowSize, minWindowSize
-	w.mutex.Unlock()
+func fillWindow(b *backend, heavy *testSession) (replies <-chan func(), lastID uint64) {
 	replies = b.holdReplies(servicepb.MethodDeviceRequest)
-	for range 2 * minWindowSize {
+	for range 2 * flowcontrol.InitialWindowCount {
 		lastID = heavy.sendRequest(buildSend(testGroup, 1))
 	}
 	synctest.Wait()
@@ -309,7 +278,7 @@ func fillWindow(b *backend, g *Gateway, heavy *testSession) (replies <-chan func
 func TestWindowServesLightSessionFirstAndShedsAfterTimeout(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 		sessions, selectGroup := openSessions(t, g, 2), newGroupGenerator()
-		replies, lastID := fillWindow(b, g, sessions[0])
+		replies, lastID := fillWindow(b, sessions[0])
 		otherGroup := selectGroup()
 		for g.getGroupTable(otherGroup[:]) != g.getGroupTable(testGroup[:]) {
 			otherGroup = selectGroup()
@@ -318,8 +287,8 @@ func TestWindowServesLightSessionFirstAndShedsAfterTimeout(t *testing.T) {
 		synctest.Wait()
 		(<-replies)()
 		synctest.Wait()
-		if served := b.listServed(); len(served) != minWindowSize+1 || served[minWindowSize].Caller.User != sessions[1].user {
-			t.Errorf("%d requests were served, expected the light session's as number %d", len(served), minWindowSize+1)
+		if served := b.listServed(); len(served) != flowcontrol.InitialWindowCount+1 || served[flowcontrol.InitialWindowCount].Caller.User != sessions[1].user {
+			t.Errorf("%d requests were served, expected the light session's as number %d", len(served), flowcontrol.InitialWindowCount+1)
 		}
 		sessions[0].expectResponseCode(lastID, korvelv1.Error_OVERLOADED)
 	})
@@ -329,13 +298,13 @@ func TestWindowServesLightSessionFirstAndShedsAfterTimeout(t *testing.T) {
 func TestQueuedRequestOfRevokedDeviceIsNotServed(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 		stolen := connectClient(t, g).openSession("kofi")
-		replies, lastID := fillWindow(b, g, stolen)
+		replies, lastID := fillWindow(b, stolen)
 		b.revokeDevice(stolen.user, stolen.getPublicKey())
 		synctest.Wait()
 		(<-replies)()
 		stolen.expectResponseCode(lastID, korvelv1.Error_DEVICE_REVOKED)
-		if count := len(b.listServed()); count != minWindowSize {
-			t.Errorf("%d requests were served, expected %d", count, minWindowSize)
+		if count := len(b.listServed()); count != flowcontrol.InitialWindowCount {
+			t.Errorf("%d requests were served, expected %d", count, flowcontrol.InitialWindowCount)
 		}
 	})
 }

@@ -142,7 +142,7 @@ func (o *outbox) fetchDeferred(id groupID, d *deferredGroup, finish func(respons
 	}
 	g := o.connection.gateway
 	request := &servicepb.DeviceRequest{Caller: fetcher.buildCaller(), Request: &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Fetch{Fetch: fetch}}}
-	g.callChunked(servicepb.LocateGroup(g.layout, id[:]), servicepb.MethodChunkedRequest, encodeMessage(request), func(encoded []byte, err error) {
+	g.callChunked(g.ctx, servicepb.LocateGroup(g.layout, id[:]), servicepb.MethodChunkedRequest, encodeMessage(request), func(encoded []byte, err error) {
 		defer finish(len(encoded))
 		var response korvelv1.Response
 		isAnswered := err == nil && response.UnmarshalVT(encoded) == nil && !response.GetError().GetCode().IsRetryable()

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"sync"
 
@@ -81,15 +82,15 @@ func visitLargeFields(message []byte, descriptor protoreflect.MessageDescriptor,
 }
 
 // callChunked sends an encoded servicepb.DeviceRequest, and repeats it once if a chunk is not cached.
-func (g *Gateway) callChunked(id shard.ID, method shard.Method, payload []byte, callback func(response []byte, err error)) {
-	g.router.CallAsync(g.ctx, id, method, payload, func(reply []byte, err error) {
+func (g *Gateway) callChunked(ctx context.Context, id shard.ID, method shard.Method, payload []byte, callback func(response []byte, err error)) {
+	g.router.CallAsync(ctx, id, method, payload, func(reply []byte, err error) {
 		switch response, isComplete := g.chunks.joinChunks(reply); {
 		case method == servicepb.MethodChunkedRetry && (err != nil || !isComplete):
 			callback(nil, korvelv1.Errorf(korvelv1.Error_OUTCOME_UNKNOWN, "a part of the response could not be read from shard %s", id))
 		case err != nil || isComplete:
 			callback(response, err)
 		default:
-			g.callChunked(id, servicepb.MethodChunkedRetry, payload, callback)
+			g.callChunked(ctx, id, servicepb.MethodChunkedRetry, payload, callback)
 		}
 	})
 }

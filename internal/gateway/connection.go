@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/gateway/flowcontrol"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -169,13 +170,13 @@ func (c *connection) handleRequest(r request) *korvelv1.Error {
 			c.shedAuthentication, c.shedTime = refusal, readClock()
 		}
 		return refusal
-	case s == nil && readClock()-c.shedTime < 2*maxRetryDelay:
+	case s == nil && readClock()-c.shedTime < 2*flowcontrol.RetryDelay:
 		return c.shedAuthentication // UNAVAILABLE would make the client leave this node
 	case s == nil:
 		return errSessionClosed
 	case r.kind.name == "subscribe":
 		return s.subscribe(r)
-	case r.kind.isRead && !s.isRefreshing():
+	case s.selectFlowKind(r) == flowcontrol.Read:
 		s.submitRead(r)
 		return nil
 	case len(r.groupID) > 0:
@@ -211,18 +212,18 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 		key:   sessionKey(c.serialNumber<<sessionSerialBits | g.serialNumber.Add(1)),
 		lease: g.leases[servicepb.LocateAccount(g.layout, input.User).Index()],
 	}
-	permit := g.admission.newPermit(s, authenticationBytes)
-	permit.shard = &g.admission.authentications
-	if refusal := g.acquirePermit(permit, false); refusal != nil {
+	var ticket flowcontrol.Ticket
+	admission := flowcontrol.Request{Kind: flowcontrol.Authentication, Session: &s.usage, ByteCount: authenticationBytes}
+	if refusal := g.admitRequest(&ticket, admission); refusal != nil {
 		return refusal
 	}
 	if refusal := c.registerSession(s, &input); refusal != nil {
-		permit.release()
+		ticket.Release(false)
 		return refusal
 	}
 	requestID := r.id
 	s.open(func(response *korvelv1.AuthenticateResponse, err error) {
-		permit.release()
+		ticket.Release(err == nil)
 		if err != nil {
 			s.end(convertReadError(err))
 		}

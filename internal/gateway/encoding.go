@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -32,6 +33,7 @@ var (
 	fieldRequestID         = findField(&korvelv1.Request{}, "id")
 	fieldSessionID         = findField(&korvelv1.Request{}, "session_id")
 	fieldGroupID           = findField(&korvelv1.Request{}, "group_id")
+	fieldTimeout           = findField(&korvelv1.Request{}, "timeout_ms")
 	fieldSubscribeGroups   = findField(&korvelv1.SubscribeRequest{}, "groups")
 	fieldMaxRecordBytes    = findField(&korvelv1.SubscribeRequest{}, "max_record_bytes")
 	fieldDeviceRequest     = findField(&servicepb.DeviceRequest{}, "request")
@@ -110,6 +112,7 @@ type request struct {
 	id        uint64
 	sessionID uint32
 	groupID   []byte
+	timeout   time.Duration
 	kind      *requestKind // nil if the body is absent or unknown
 	body      []byte
 	encoded   []byte
@@ -123,6 +126,8 @@ func parseRequest(encoded []byte) (request, error) {
 			r.id = field.varint
 		case field.number == fieldSessionID:
 			r.sessionID = uint32(field.varint)
+		case field.number == fieldTimeout:
+			r.timeout = time.Duration(uint32(field.varint)) * time.Millisecond
 		case field.number == fieldGroupID && field.isBytes:
 			r.groupID = field.bytes
 		case kind != nil && r.kind != nil:

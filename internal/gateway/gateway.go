@@ -11,7 +11,6 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"hash/maphash"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -20,7 +19,10 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"korvel.example/korvel/internal/gateway/flowcontrol"
 	"korvel.example/korvel/internal/pacing"
+	"korvel.example/korvel/internal/traffic"
 
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
@@ -38,6 +40,8 @@ type Config struct {
 	Router shard.Router
 	// Pacer, which may be nil, batches the reads of busy connections.
 	Pacer *pacing.Pacer
+	// Link, which may be nil, is the budget of what the node sends.
+	Link *traffic.Link
 	// BuildHello returns a new Hello with the service's public keys.
 	BuildHello func() *korvelv1.Hello
 	Limits     Limits
@@ -60,7 +64,8 @@ type Gateway struct {
 	layout     shard.Layout
 	buildHello func() *korvelv1.Hello
 	limits     Limits
-	coreCount  int
+	flow       *flowcontrol.Controller
+	link       *traffic.Link
 	pushDelay  pushDelay
 	flusher    *flusher
 	sessions   sessionRegistry
@@ -75,7 +80,6 @@ type Gateway struct {
 	leases        []*lease
 	accountTables []*accountTable
 	groupTables   []*groupTable
-	shardWindows  map[shard.ID]shardWindows
 
 	// inactiveSessions holds the sessions of unenrolled keys, which anybody can create.
 	inactiveSessions *lru.Cache[*session, struct{}]
@@ -83,7 +87,6 @@ type Gateway struct {
 	generation   atomic.Pointer[connectionGeneration]
 	isDraining   atomic.Bool
 	isIsolated   atomic.Bool
-	admission    admission
 	serialNumber atomic.Uint64
 	socketCount  atomic.Int64
 	inputBytes   atomic.Int64
@@ -95,11 +98,13 @@ type Gateway struct {
 func Start(config Config) *Gateway {
 	g := &Gateway{
 		id: rand.Uint64(), router: config.Router, pacer: config.Pacer, layout: config.Router.Layout(), buildHello: config.BuildHello,
-		limits: config.Limits.WithDefaults(), coreCount: max(1, config.CoreCount), shardWindows: map[shard.ID]shardWindows{},
+		limits: config.Limits.WithDefaults(), link: config.Link,
 		sessions: sessionRegistry{sessions: map[sessionKey]*session{}},
 	}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
-	g.admission.maxBytes, g.admission.seed = g.limits.MaxRequestBytes, maphash.MakeSeed()
+	g.flow = flowcontrol.NewController(flowcontrol.Config{
+		Layout: g.layout, MaxBytes: g.limits.MaxRequestBytes, CoreCount: max(1, config.CoreCount),
+	})
 	g.metrics, g.chunks, g.flusher = newMetrics(), newChunkCache(), newFlusher()
 	g.inactiveSessions, _ = lru.NewWithEvict(int(g.limits.MaxSessions/inactiveSessionDivisor)+1, g.displaceSession) // The size is positive.
 	g.recent = newRecentUpdates(maxRecentBytes)
@@ -119,7 +124,8 @@ func Start(config Config) *Gateway {
 	g.goroutines.Go(func() { g.monitorIsolation(config.IsIsolated) })
 	g.goroutines.Go(func() { g.flusher.run(g.ctx) })
 	g.pushDelay.deviceInterval = min(devicePushInterval, config.MaxPushDelay)
-	g.goroutines.Go(func() { g.controlLoad(config.MaxPushDelay) })
+	g.goroutines.Go(func() { g.flow.Run(g.ctx) })
+	g.goroutines.Go(func() { g.pushDelay.run(g.ctx, config.MaxPushDelay) })
 	g.router.RegisterNodeHandler(servicepb.NodeMethodPush, g.handlePush)
 	g.router.RegisterNodeHandler(servicepb.NodeMethodRequestRenewal, g.handleRenewalRequest)
 	return g
@@ -127,8 +133,6 @@ func Start(config Config) *Gateway {
 
 func (g *Gateway) startFeed(f *feed, id shard.ID, table topicTable) {
 	f.gateway, f.id, f.table, f.wake = g, id, table, make(wakeSignal, 1)
-	maxSize := max(minWindowSize, int(g.admission.getMaxShardBytes()/requestOverheadBytes))
-	g.shardWindows[id] = newShardWindows(g.coreCount*minSendsPerCore/g.layout.CountShards(shard.KindGroup), maxSize)
 	g.goroutines.Go(func() { f.run(g.ctx) })
 }
 
@@ -204,7 +208,7 @@ func (g *Gateway) ExpireConnections() { g.generation.Swap(newConnectionGeneratio
 // are written or ctx ends.
 func (g *Gateway) Drain(ctx context.Context) {
 	g.isDraining.Store(true)
-	for shard.SleepContext(ctx, 5*time.Millisecond) && (g.admission.countBytes() > 0 || g.outputBytes.Load() > 0) {
+	for shard.SleepContext(ctx, 5*time.Millisecond) && (g.flow.CountBytes() > 0 || g.outputBytes.Load() > 0) {
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"korvel.example/korvel/internal/shard"
 )
 
+const controlInterval = 100 * time.Millisecond
+
 // minIsolationDuration exceeds the time to dial a live peer.
 const minIsolationDuration = 500 * time.Millisecond
 

@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"korvel.example/korvel/internal/gateway/flowcontrol"
 )
 
 type metrics struct {
@@ -50,14 +52,18 @@ func (g *Gateway) ListCollectors() []prometheus.Collector {
 	newGauge := func(name, help string, value *atomic.Int64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(value.Load()) })
 	}
+	newPoolGauge := func(name, help string, kind flowcontrol.Kind) prometheus.Collector {
+		options := prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}
+		return prometheus.NewGaugeFunc(options, func() float64 { return float64(g.flow.GetPoolBytes(kind)) })
+	}
 	m := g.metrics
 	return []prometheus.Collector{
 		m.deliveries, m.deferredPushes, m.isolations, m.leaseFailures, m.shedRequests, m.failedRequests, m.durations,
 		newGauge("connections", "Open client connections.", &g.socketCount),
 		newGauge("input_bytes", "Partly received large frames.", &g.inputBytes),
 		newGauge("sessions", "Open device sessions.", &g.sessionCount),
-		newGauge("request_bytes", "Cost of the requests in flight.", &g.admission.node),
-		newGauge("subscription_bytes", "Cost of the subscriptions that wait for verification.", &g.admission.subscriptions),
+		newPoolGauge("request_bytes", "Cost of the ordinary requests in flight.", flowcontrol.Message),
+		newPoolGauge("subscription_bytes", "Cost of the subscriptions that wait for verification.", flowcontrol.Subscription),
 		newGauge("output_bytes", "Queued output of all connections.", &g.outputBytes),
 	}
 }

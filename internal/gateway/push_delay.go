@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"context"
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"korvel.example/korvel/internal/shard"
 )
 
 const (
@@ -38,3 +41,12 @@ func (d *pushDelay) adjustDelay(maximum time.Duration) {
 }
 
 func (d *pushDelay) getDelay() time.Duration { return time.Duration(d.current.Load()) }
+
+// smoothingFactor is the weight of the latest interval in a moving average.
+const smoothingFactor = 0.2
+
+func (d *pushDelay) run(ctx context.Context, maxDelay time.Duration) {
+	for shard.SleepContext(ctx, controlInterval) {
+		d.adjustDelay(maxDelay)
+	}
+}

@@ -231,7 +231,7 @@ func TestDisconnectReleasesAllState(t *testing.T) {
 			}
 			service.mutex.Unlock()
 		}
-		if counters := [...]int64{g.sessionCount.Load(), g.outputBytes.Load(), g.admission.countBytes()}; counters != [3]int64{} {
+		if counters := [...]int64{g.sessionCount.Load(), g.outputBytes.Load(), g.flow.CountBytes()}; counters != [3]int64{} {
 			t.Errorf("sessions, output bytes and request bytes are %v, expected zeros", counters)
 		}
 	})

@@ -98,7 +98,7 @@ func (q *readQueue) reserveOutput() (finish func(responseBytes int)) {
 		limit /= backlogDivisor
 	}
 	// On a congested node, reads wait here, where they hold none of its budget and need no retry.
-	activeCount, isCongested := q.activeCounts[0]+q.activeCounts[1], g.admission.node.Load() >= g.admission.getMaxShardBytes()/2
+	activeCount, isCongested := q.activeCounts[0]+q.activeCounts[1], g.flow.IsCongested()
 	if isCongested && activeCount >= max(congestedReadCount, int(q.outbox.connection.sessionCount.Load())) || q.outbox.byteCount.Load()+int64(activeCount*q.responseBytes) > limit {
 		return nil
 	}

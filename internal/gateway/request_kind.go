@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"korvel.example/korvel/internal/gateway/flowcontrol"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -43,24 +44,22 @@ type requestKind struct {
 	outlivesSession bool
 	// isChunked marks a response whose large fields other devices read too.
 	isChunked bool
-	// isRead marks a small request for a response of any size.
-	isRead bool
-	// waitsInShard marks a long poll.
-	waitsInShard bool
+	// flowKind applies unless the request belongs to a revocation.
+	flowKind flowcontrol.Kind
 }
 
 var requestKinds = indexRequestKinds([]requestKind{
 	{name: "authenticate"},
 	{name: "close_session"},
 	{name: "ping"},
-	{name: "subscribe", maxBytes: 256 << 10},
+	{name: "subscribe", flowKind: flowcontrol.Subscription, maxBytes: 256 << 10},
 
 	{name: "enrol", destination: destinationOwnAccount, allowsInactive: true},
 	{name: "request_link", destination: destinationOwnAccount, allowsInactive: true},
-	{name: "get_link", destination: destinationOwnAccount, waitsInShard: true, allowsInactive: true},
+	{name: "get_link", destination: destinationOwnAccount, flowKind: flowcontrol.LongPoll, allowsInactive: true},
 	{name: "inner_commit", destination: destinationOwnAccount, maxBytes: linkRequestBytes, hasPriority: true},
 	{name: "inner_message", destination: destinationOwnAccount, maxBytes: largeRequestBytes},
-	{name: "get_inner_group", destination: destinationOwnAccount},
+	{name: "get_inner_group", destination: destinationOwnAccount, hasPriority: true},
 	{name: "sync_account", destination: destinationOwnAccount, hasPriority: true},
 	{name: "revoke", destination: destinationOwnAccount, maxBytes: mediumRequestBytes, hasPriority: true, outlivesSession: true},
 	{name: "get_revocation", destination: destinationOwnAccount, hasPriority: true},
@@ -70,20 +69,20 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "claim_key_package", destination: destinationClaimedAccount},
 	{name: "count_key_packages", destination: destinationOwnAccount},
 
-	{name: "send", destination: destinationGroup, maxBytes: messageRequestBytes, outlivesSession: true},
+	{name: "send", flowKind: flowcontrol.Message, destination: destinationGroup, maxBytes: messageRequestBytes, outlivesSession: true},
 	{name: "commit", destination: destinationGroup, isChunked: true, maxBytes: largeRequestBytes},
 	{name: "create_group", destination: destinationGroup},
 	{name: "propose_update", destination: destinationGroup, isChunked: true},
-	{name: "fetch", destination: destinationGroup, isChunked: true, isRead: true},
-	{name: "get_join", destination: destinationGroup, isChunked: true, isRead: true},
-	{name: "get_tree", destination: destinationGroup, isChunked: true, isRead: true},
-	{name: "get_group_info", destination: destinationGroup, isChunked: true, isRead: true},
+	{name: "fetch", destination: destinationGroup, isChunked: true, flowKind: flowcontrol.Read},
+	{name: "get_join", destination: destinationGroup, isChunked: true, flowKind: flowcontrol.Read},
+	{name: "get_tree", destination: destinationGroup, isChunked: true, flowKind: flowcontrol.Read},
+	{name: "get_group_info", destination: destinationGroup, isChunked: true, flowKind: flowcontrol.Read},
 	{name: "leave", destination: destinationGroup},
 	{name: "cancel_rejoin", destination: destinationGroup},
 	{name: "lease_repair", destination: destinationGroup},
-	{name: "await_unseal", destination: destinationGroup, waitsInShard: true},
+	{name: "await_unseal", destination: destinationGroup, flowKind: flowcontrol.LongPoll},
 	{name: "deposit_escrow", destination: destinationGroup, maxBytes: largeRequestBytes},
-	{name: "get_escrow", destination: destinationGroup, isRead: true},
+	{name: "get_escrow", destination: destinationGroup, flowKind: flowcontrol.Read},
 })
 
 func indexRequestKinds(kinds []requestKind) (byNumber [64]*requestKind) {

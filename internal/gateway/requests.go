@@ -2,14 +2,16 @@ package gateway
 
 import (
 	"bytes"
-	"hash/maphash"
-	"math"
-	"time"
 
+	"korvel.example/korvel/internal/gateway/flowcontrol"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
+
+// maxUnmeteredResponseBytes lets acknowledgements and refusals pass a full link.
+const maxUnmeteredResponseBytes = 512
 
 var errDeviceInactive = korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "the session's device is not an active device of its user: enrol or link it, then authenticate again")
 
@@ -20,15 +22,12 @@ type forwardedCall struct {
 	kind    *requestKind
 	id      uint64
 	shardID shard.ID
-	permit  permit
+	ticket  flowcontrol.Ticket
+	class   traffic.Class
 	encoded []byte
 	finish  func(responseBytes int)
-	window  *window
 	// isServed means that the shard replied with something other than an error.
-	isServed  bool
-	groupMask uint64 // see window.releaseSlot
-
-	arrivalTime, dispatchTime time.Duration
+	isServed bool
 }
 
 // submitRead forwards r once its connection has capacity for the response.
@@ -55,46 +54,42 @@ func (s *session) forwardRequest(r request, finish func(responseBytes int)) *kor
 	if refusal != nil {
 		return refusal
 	}
-	permit := g.admission.newPermit(s, len(r.encoded))
-	w := g.shardWindows[shardID].selectWindow(r.kind)
-	if r.kind.hasPriority {
-		permit.priority = &s.priorityUsage
-	}
-	hasPriority := r.kind.hasPriority && s.priorityUsage.Load() < fairShareBytes || r.kind.name != "send" && s.isRefreshing()
-	switch {
-	case hasPriority:
-	case r.kind.waitsInShard:
-		permit.shard = &g.admission.longPolls
-	case r.kind.destination == destinationGroup:
-		permit.shard, permit.group = &w.usage, g.admission.getGroupUsage(r.groupID)
-	default:
-		permit.shard = &w.usage
-	}
-	if refusal := g.acquirePermit(permit, hasPriority); refusal != nil {
+	flowKind := s.selectFlowKind(r)
+	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, class: flowKind.GetClass(), finish: finish}
+	refusal = g.admitRequest(&call.ticket, flowcontrol.Request{
+		Kind: flowKind, Session: &s.usage, Shard: shardID, GroupID: r.groupID, ByteCount: len(r.encoded), Timeout: r.timeout,
+	})
+	if refusal != nil {
 		return refusal
 	}
 	// Copying the request releases its frame. The caller is appended once it is authenticated.
-	encoded := appendMessageField(make([]byte, 0, len(r.encoded)+len(s.user)+64), fieldDeviceRequest, r.encoded, nil)
-	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, permit: permit, encoded: encoded, finish: finish, arrivalTime: readClock()}
-	if call.groupMask = math.MaxUint64; r.kind.name == "commit" {
-		call.groupMask = 1 << (maphash.Bytes(g.admission.seed, r.groupID) % 64)
-	}
-	if hasPriority || r.kind.waitsInShard {
-		call.dispatch(nil, call.arrivalTime) // its latency says nothing about congestion
-	} else {
-		w.submitCall(call)
-	}
+	call.encoded = appendMessageField(make([]byte, 0, len(r.encoded)+len(s.user)+64), fieldDeviceRequest, r.encoded, nil)
+	call.ticket.Submit(call)
 	return nil
 }
 
-// dispatch sends c, which holds a slot of w unless w is nil, once its session is servable.
-func (c *forwardedCall) dispatch(w *window, now time.Duration) {
-	c.window, c.dispatchTime = w, now
-	if s := c.session; s.isOpen.Load() && s.isServable(now) {
+// selectFlowKind limits the priority of a session without a pending revocation to a few small requests.
+func (s *session) selectFlowKind(r request) flowcontrol.Kind {
+	isFirstStep := r.kind.hasPriority && len(r.encoded) <= mediumRequestBytes && s.usage.IsWithinFairShare(flowcontrol.Revocation)
+	isRefreshStep := r.kind.flowKind != flowcontrol.Message && r.kind.flowKind != flowcontrol.LongPoll && s.isRefreshing()
+	if isFirstStep || isRefreshStep {
+		return flowcontrol.Revocation
+	}
+	return r.kind.flowKind
+}
+
+// StartRequest implements flowcontrol.Handler. It sends c once its session is servable.
+func (c *forwardedCall) StartRequest() {
+	if s := c.session; s.isOpen.Load() && s.isServable(readClock()) {
 		c.start(nil)
 	} else {
 		s.callWhenServable(c.start)
 	}
+}
+
+// ExpireRequest implements flowcontrol.Handler.
+func (c *forwardedCall) ExpireRequest() {
+	c.refuse(c.session.connection.gateway.shedRequest("queue", "the shard is offered more requests than it can serve"))
 }
 
 func (s *session) locateShard(r request) (shard.ID, *korvelv1.Error) {
@@ -129,12 +124,26 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 	}
 	payload := appendMessageField(c.encoded, fieldCaller, encodeMessage(s.buildCaller()), nil)
 	c.encoded = nil
-	// The gateway's context keeps the permit until the shard answers, even if the client disconnects.
+	// The gateway's context keeps the ticket until the shard answers, even if the client disconnects.
 	g := s.connection.gateway
+	ctx := traffic.WithDeadline(traffic.WithClass(g.ctx, c.class), c.ticket.GetDeadline())
 	if c.kind.isChunked {
-		g.callChunked(c.shardID, servicepb.MethodChunkedRequest, payload, c.handleReply)
+		g.callChunked(ctx, c.shardID, servicepb.MethodChunkedRequest, payload, c.receiveReply)
 	} else {
-		g.router.CallAsync(g.ctx, c.shardID, servicepb.MethodDeviceRequest, payload, c.handleReply)
+		g.router.CallAsync(ctx, c.shardID, servicepb.MethodDeviceRequest, payload, c.receiveReply)
+	}
+}
+
+// receiveReply holds the ticket while a large response waits for the node's link, so that a full link
+// slows the reads that fill it.
+func (c *forwardedCall) receiveReply(response []byte, err error) {
+	isGranted := c.class == traffic.Revocation || len(response) <= maxUnmeteredResponseBytes
+	if !isGranted {
+		link := c.session.connection.gateway.link
+		isGranted = link.RequestWrite(traffic.QueueResponse, len(response), func() { c.handleReply(response, err) })
+	}
+	if isGranted {
+		c.handleReply(response, err)
 	}
 }
 
@@ -146,7 +155,7 @@ func (c *forwardedCall) handleReply(response []byte, err error) {
 	switch s := c.session; {
 	case err != nil:
 		c.fail(servicepb.ConvertError(err))
-	case len(response) > requestOverheadBytes && s.connection.outbox.exceedsBacklog(2*responseBacklogBytes):
+	case len(response) > flowcontrol.RequestOverheadBytes && s.connection.outbox.exceedsBacklog(2*responseBacklogBytes):
 		c.withholdResponse(s.connection.gateway.shedRequest("output", errSlowReader.Error()))
 	case c.kind.outlivesSession:
 		c.respond(response)
@@ -177,13 +186,10 @@ func (c *forwardedCall) refuse(refusal *korvelv1.Error) {
 
 func (c *forwardedCall) respond(response []byte) {
 	connection := c.session.connection
-	now := readClock()
-	if c.window != nil {
-		c.window.releaseSlot(c.dispatchTime, now, c.isServed, c.groupMask)
-	}
-	connection.gateway.metrics.requestDurations[c.kind].Observe((now - c.arrivalTime).Seconds())
+	connection.gateway.metrics.requestDurations[c.kind].Observe(c.ticket.GetAge().Seconds())
 	connection.outbox.sendResponse(c.id, response)
-	if c.permit.release(); c.finish != nil {
+	c.ticket.Release(c.isServed)
+	if c.finish != nil {
 		c.finish(len(response))
 	}
 }

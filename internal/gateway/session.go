@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"korvel.example/korvel/internal/gateway/flowcontrol"
 	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -36,11 +37,7 @@ type session struct {
 	revocationCount   atomic.Uint64
 	priorityExpiry    atomic.Int64 // in readClock time; 0 if no revocation is pending
 	subscriptionCount atomic.Int32 // includes queued subscriptions
-	usage             usage
-	// priorityUsage is the part of usage whose kinds have priority.
-	priorityUsage usage
-	// subscriptionUsage is not part of usage.
-	subscriptionUsage usage
+	usage             flowcontrol.Usage
 
 	mutex   sync.Mutex
 	waiters []func(*korvelv1.Error) // pipelined behind the authentication

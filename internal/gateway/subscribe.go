@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"korvel.example/korvel/internal/gateway/flowcontrol"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -23,7 +24,7 @@ type groupSubscription struct {
 type subscribeCall struct {
 	outbox       *outbox
 	id           uint64
-	permit       permit
+	ticket       flowcontrol.Ticket
 	pendingCount atomic.Int32
 	// recordBytes is what remains of SubscribeRequest.max_record_bytes.
 	recordBytes atomic.Int64
@@ -41,8 +42,9 @@ func (s *session) subscribe(r request) *korvelv1.Error {
 		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the session would have %d subscriptions, the limit is %d", total, maxSubscriptionsPerSession)
 	}
 	// The capacity of subscriptions takes twice the size of the request, which may be padded.
-	call.permit = g.admission.newSubscriptionPermit(s, max(len(subscriptions)*subscriptionBytes, 2*len(r.body)))
-	if refusal := g.acquirePermit(call.permit, s.isRefreshing()); refusal != nil {
+	byteCount := max(len(subscriptions)*subscriptionBytes, 2*len(r.body))
+	admission := flowcontrol.Request{Kind: s.selectFlowKind(r), Session: &s.usage, ByteCount: byteCount}
+	if refusal := g.admitRequest(&call.ticket, admission); refusal != nil {
 		return refusal
 	}
 	s.subscriptionCount.Add(groupCount)
@@ -53,7 +55,7 @@ func (s *session) subscribe(r request) *korvelv1.Error {
 		if refusal != nil {
 			s.subscriptionCount.Add(-groupCount)
 			call.outbox.sendError(call.id, refusal)
-			call.permit.release()
+			call.ticket.Release(false)
 			return
 		}
 		s.connection.subscribeCount.Add(1)
@@ -98,7 +100,7 @@ func (c *subscribeCall) finishGroup() {
 		c.outbox.connection.subscribeCount.Add(-1)
 		c.outbox.endFrame()
 		c.outbox.sendResponse(c.id, nil)
-		c.permit.release()
+		c.ticket.Release(true)
 	}
 }
 

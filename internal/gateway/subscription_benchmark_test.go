@@ -26,14 +26,14 @@ func BenchmarkSubscriptions(b *testing.B) {
 	startSeconds := measureCPUSeconds(b)
 	for device, ids := range groupsOfDevice {
 		if device%sessionsPerConnection == 0 {
-			waitUntil(b, "the subscriptions are answered", func() bool { return g.admission.countBytes() == 0 })
+			waitUntil(b, "the subscriptions are answered", func() bool { return g.flow.CountBytes() == 0 })
 			client = connectClient(b, g)
 		}
 		s := client.newSession(fmt.Sprint(device))
 		s.sendRequest(s.buildAuthentication())
 		s.sendRequest(buildSubscribe(ids...))
 	}
-	isSubscribed := func() bool { return model.countGroupTopics() == len(groups) && g.admission.countBytes() == 0 }
+	isSubscribed := func() bool { return model.countGroupTopics() == len(groups) && g.flow.CountBytes() == 0 }
 	waitUntil(b, "every group is subscribed", isSubscribed)
 	b.ReportMetric((measureCPUSeconds(b)-startSeconds)*1e6/float64(*deviceCount), "µs/device")
 	b.ReportMetric((measureLiveBytes()-idleBytes)/float64(*deviceCount*groupsPerDevice), "B/subscription")

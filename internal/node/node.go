@@ -187,7 +187,7 @@ func (n *node) buildFactories(accounts accountservice.Config, groups groupservic
 
 func (n *node) startServers(listener net.Listener) error {
 	n.gateway = gateway.Start(gateway.Config{
-		Router: n.member.Router(), Pacer: n.member.Pacer(), IsIsolated: n.member.IsIsolated,
+		Router: n.member.Router(), Link: n.member.GetLink(), Pacer: n.member.Pacer(), IsIsolated: n.member.IsIsolated,
 		BuildHello: n.secrets.buildHello, Limits: n.config.Limits, CoreCount: runtime.GOMAXPROCS(0),
 		MaxPushDelay: cmp.Or(n.config.Service.MaxPushDelay.Duration, defaultMaxPushDelay),
 	})

@@ -44,8 +44,8 @@ func (q Queue) String() string {
 // The policies of the two bottlenecks between nodes. The delay to one peer includes that of the node's
 // own link, so its target is higher: otherwise pushes to devices would displace the traffic to peers.
 var (
-	NodeLinkPolicy = WindowPolicy{5 * time.Millisecond, 64 << 10, 1 << 20, 64 << 20}
-	PeerLinkPolicy = WindowPolicy{20 * time.Millisecond, 64 << 10, 1 << 20, 64 << 20}
+	NodeLinkPolicy = WindowPolicy{5 * time.Millisecond, 32 << 10, 1 << 20, 64 << 20}
+	PeerLinkPolicy = WindowPolicy{20 * time.Millisecond, 32 << 10, 1 << 20, 64 << 20}
 )
 
 // Probe marks a position in the bytes that a Link has granted.

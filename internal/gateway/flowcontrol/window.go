@@ -1,0 +1,108 @@
+package flowcontrol
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvel.example/korvel/internal/traffic"
+)
+
+// window limits the requests of one kind that are at one shard, and holds those that wait.
+type window struct {
+	// admittedBytes includes the requests that wait.
+	admittedBytes atomic.Int64
+
+	mutex    sync.Mutex
+	limit    traffic.Window
+	inFlight int64
+	// queues[1] holds the requests of sessions and groups above their fair share.
+	queues        [2][]*Ticket
+	isDispatching bool
+	// servedTime is when the shard last served a request.
+	servedTime time.Duration
+}
+
+// enterOrEnqueue reports whether t may start now.
+func (w *window) enterOrEnqueue(t *Ticket) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
+	case w.inFlight < w.limit.GetSize() && !w.isDispatching:
+		w.startTicket(t, t.arrivalTime)
+		return true
+	case t.exceedsFairShare():
+		w.queues[1] = append(w.queues[1], t)
+	default:
+		w.queues[0] = append(w.queues[0], t)
+	}
+	return false
+}
+
+// startTicket lets no single request fill the window, because it may be slow for reasons of its own.
+func (w *window) startTicket(t *Ticket, now time.Duration) {
+	t.windowCost = min(t.cost, w.limit.GetSize()/MinWindowCount)
+	w.inFlight += t.windowCost
+	t.startTime, t.inFlight = now, w.inFlight
+}
+
+func (w *window) finishTicket(t *Ticket, isServed bool) {
+	now := traffic.ReadClock()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if isServed {
+		w.servedTime = now
+		w.limit.AddSample(traffic.Sample{SendTime: t.startTime, ReplyTime: now, Delay: now - t.startTime, InFlight: t.inFlight})
+	}
+	w.inFlight -= t.windowCost
+	if !w.isDispatching && w.canDispatch() {
+		w.isDispatching = true
+		go w.dispatchTickets() // the caller may be a shard's apply loop
+	}
+}
+
+func (w *window) canDispatch() bool {
+	return w.inFlight < w.limit.GetSize() && len(w.queues[0])+len(w.queues[1]) > 0
+}
+
+func (w *window) dispatchTickets() {
+	for t := w.takeTicket(); t != nil; t = w.takeTicket() {
+		if t.windowCost > 0 {
+			t.handler.StartRequest()
+		} else {
+			t.handler.ExpireRequest()
+		}
+	}
+}
+
+// takeTicket starts the next ticket unless it has expired. After it returns nil, the dispatcher must exit.
+func (w *window) takeTicket() (t *Ticket) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isDispatching = w.canDispatch()
+	if !w.isDispatching {
+		return nil
+	}
+	queue, heavy := &w.queues[0], &w.queues[1]
+	if len(*queue) == 0 || len(*heavy) > 0 && (*heavy)[0].arrivalTime+fairSharePenalty < (*queue)[0].arrivalTime {
+		queue = heavy
+	}
+	t, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]
+	if now := traffic.ReadClock(); now < t.deadline {
+		w.startTicket(t, now)
+	}
+	return t
+}
+
+func (w *window) takeExpiredTickets(now time.Duration) (expired []*Ticket) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for index, queue := range w.queues {
+		for len(queue) > 0 && now >= min(queue[0].deadline, max(queue[0].arrivalTime, w.servedTime)+StallTimeout) {
+			expired = append(expired, queue[0])
+			queue[0], queue = nil, queue[1:]
+		}
+		w.queues[index] = queue
+	}
+	return expired
+}
