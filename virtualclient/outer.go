@@ -123,6 +123,13 @@ func (k *Keyring) DeriveLeafSecrets(operation *Operation, context *mls.GroupCont
 	return derivationInfo{epoch: epoch, operation: operation}.deriveLeafSecrets(context)
 }
 
+// FindLeafOperation returns the operation that a sibling's leaf names. Only
+// callers that audit a leaf need it.
+func (k *Keyring) FindLeafOperation(leaf *mls.LeafNode) (*Operation, error) {
+	info, err := k.openDerivationInfo(leaf)
+	return info.operation, err
+}
+
 func (k *Keyring) beginLeafOperation(generation Generation, context *mls.GroupContext, source mls.LeafSource) (derivationInfo, *mls.LeafSecrets, error) {
 	epoch, operation, err := k.beginOperation(generation, OperationLeafNode)
 	if err != nil {

@@ -20,9 +20,9 @@ type Caller interface {
 	Call(context.Context, *korvelv1.Request) (*korvelv1.Response, error)
 }
 
-// FetchGroupLog returns every record of groupID that caller can read, or those before an error.
-func FetchGroupLog(ctx context.Context, caller Caller, groupID []byte) (records []*korvelv1.Record, err error) {
-	for cursor := uint64(0); ; {
+// FetchGroupLog returns every record of groupID after cursor that caller can read, or those before an error.
+func FetchGroupLog(ctx context.Context, caller Caller, groupID []byte, cursor uint64) (records []*korvelv1.Record, err error) {
+	for {
 		fetch := &korvelv1.FetchRequest{AfterSequence: cursor, MaxBytes: fetchBytes}
 		response, err := caller.Call(ctx, &korvelv1.Request{GroupId: groupID, Body: &korvelv1.Request_Fetch{Fetch: fetch}})
 		page := response.GetFetch()
@@ -67,12 +67,15 @@ type leaf struct {
 type replay struct {
 	log       *history.GroupLog
 	parseUser func(string) uint32
-	leaves    []leaf
+	// creatorCount is the revocation count of the first leaf, whose credential is in no record.
+	creatorCount uint64
+	leaves       []leaf
 }
 
 // BuildGroupLog reduces records, a log from its creation, to digests and changes of membership.
-func BuildGroupLog(group uint64, records []*korvelv1.Record, parseUser func(string) uint32) *history.GroupLog {
-	r := replay{log: &history.GroupLog{Group: group}, parseUser: parseUser}
+// creatorCount is the revocation count with which the group was created.
+func BuildGroupLog(group, creatorCount uint64, records []*korvelv1.Record, parseUser func(string) uint32) *history.GroupLog {
+	r := replay{log: &history.GroupLog{Group: group}, parseUser: parseUser, creatorCount: creatorCount}
 	for _, record := range records {
 		if err := r.applyRecord(record); err != nil {
 			r.log.Error = fmt.Sprintf("record %d: %v", record.Sequence, err)
@@ -89,8 +92,7 @@ func (r *replay) applyRecord(record *korvelv1.Record) error {
 	r.log.Records = append(r.log.Records, &history.Record{Kind: record.Kind, Epoch: record.Epoch, Digest: history.ComputeDigest(record.Body)})
 	switch record.Kind {
 	case korvelv1.Record_CREATION:
-		// The record has no credential. No simulated sibling creates a group, so the count is 0.
-		r.setLeaf(r.findBlankLeaf(), leaf{user: record.User})
+		r.setLeaf(r.findBlankLeaf(), leaf{record.User, r.creatorCount}, history.LeafChange_OWN_COMMIT)
 	case korvelv1.Record_COMMIT:
 		return r.applyCommit(record)
 	}
@@ -137,20 +139,23 @@ func (r *replay) applyCommit(record *korvelv1.Record) error {
 	case err != nil || path == nil:
 		return err
 	case commit.Sender.Type == mls.SenderNewMemberCommit:
-		return r.replaceLeaf(r.findBlankLeaf(), path.Leaf)
+		return r.replaceLeaf(r.findBlankLeaf(), path.Leaf, history.LeafChange_OWN_COMMIT)
 	default:
-		return r.replaceLeaf(int(commit.Sender.Index), path.Leaf)
+		return r.replaceLeaf(int(commit.Sender.Index), path.Leaf, history.LeafChange_OWN_COMMIT)
 	}
 }
 
 func (r *replay) applyProposal(content *mls.FramedContent) error {
 	switch proposal := content.Proposal; proposal.Type {
 	case mls.ProposalUpdate:
-		return r.replaceLeaf(int(content.Sender.Index), proposal.Leaf)
+		return r.replaceLeaf(int(content.Sender.Index), proposal.Leaf, history.LeafChange_UPDATE)
 	case mls.ProposalRemove:
-		return r.replaceLeaf(int(proposal.Removed), nil)
+		if content.Sender.Type == mls.SenderExternal {
+			return r.replaceLeaf(int(proposal.Removed), nil, history.LeafChange_EVICTION)
+		}
+		return r.replaceLeaf(int(proposal.Removed), nil, history.LeafChange_REMOVE)
 	default:
-		return r.replaceLeaf(r.findBlankLeaf(), proposal.KeyPackage.Leaf)
+		return r.replaceLeaf(r.findBlankLeaf(), proposal.KeyPackage.Leaf, history.LeafChange_ADD)
 	}
 }
 
@@ -163,7 +168,7 @@ func (r *replay) findBlankLeaf() int {
 }
 
 // replaceLeaf blanks the leaf at index if node is nil.
-func (r *replay) replaceLeaf(index int, node *mls.LeafNode) error {
+func (r *replay) replaceLeaf(index int, node *mls.LeafNode, cause history.LeafChange_Cause) error {
 	if index >= len(r.leaves) {
 		return fmt.Errorf("leaf index %d is outside the %d leaves", index, len(r.leaves))
 	}
@@ -175,18 +180,21 @@ func (r *replay) replaceLeaf(index int, node *mls.LeafNode) error {
 		}
 		next = leaf{parsed.User, parsed.RevocationCount}
 	}
-	r.setLeaf(index, next)
+	r.setLeaf(index, next, cause)
 	return nil
 }
 
 // setLeaf records the change. The removal and the join of a resync become one change.
-func (r *replay) setLeaf(index int, next leaf) {
+func (r *replay) setLeaf(index int, next leaf, cause history.LeafChange_Cause) {
 	previous := r.leaves[index]
-	if r.leaves[index] = next; next == previous {
+	r.leaves[index] = next
+	if next == previous {
 		return
 	}
-	change := &history.LeafChange{Sequence: uint64(len(r.log.Records)), Removed: next.user == "", RevocationCount: next.revocationCount}
-	change.User = r.parseUser(cmp.Or(next.user, previous.user))
+	change := &history.LeafChange{
+		Sequence: uint64(len(r.log.Records)), User: r.parseUser(cmp.Or(next.user, previous.user)),
+		Removed: next.user == "", RevocationCount: next.revocationCount, Cause: cause,
+	}
 	if last := len(r.log.Leaves) - 1; last >= 0 && r.log.Leaves[last].Sequence == change.Sequence && r.log.Leaves[last].User == change.User {
 		r.log.Leaves = r.log.Leaves[:last]
 	}

@@ -1,9 +1,9 @@
-// Package check tests a client history against the promises P1-P7. It is written from the promises
+// Package check tests a client history against the promises P1-P8. It is written from the promises
 // and the public API, and imports no server code.
 //
 // The reference for each group is its log as fetched after the run. Everything that clients were
-// told earlier must agree with it. Times are compared only within one worker, so no result depends
-// on clock synchronisation.
+// told earlier must agree with it. Times of two workers are compared only through the measured
+// bounds of their clocks' offset, so no violation depends on clock synchronisation.
 package check
 
 import (
@@ -25,6 +25,9 @@ type Violation struct {
 // RevocationResult is the verification of one revocation.
 type RevocationResult struct {
 	GroupCount, VerifiedGroupCount, MaxAttemptCount int
+	EvictedGroupCount, DelegatedGroupCount          int
+	// ExposedMessageCount counts others' messages, accepted after the report, that the stolen state decrypts.
+	ExposedMessageCount int
 }
 
 // Result is the outcome of CheckFiles. Revocations is parallel to the history's.
@@ -51,6 +54,9 @@ type run struct {
 	lockouts      map[uint64]lockout                // by commit digest
 	// resyncedCopies holds the stolen devices whose SDK had to resync in the inner group.
 	resyncedCopies map[uint32]bool
+	stolenDevices  map[uint32]bool
+	// maxClockOffsets holds history.ClockBounds.MaxOffsets by worker.
+	maxClockOffsets map[uint32]map[uint32]int64
 
 	leafKeyMutex     sync.Mutex
 	commitsByLeafKey map[uint64]uint64
@@ -60,7 +66,10 @@ func newRun(common *history.History) *run {
 	r := &run{
 		common: common, devices: map[uint32]*history.Device{}, devicesByUser: map[uint32][]*history.Device{},
 		exposures: map[deviceGroup]*history.Exposure{}, lockouts: map[uint64]lockout{}, resyncedCopies: map[uint32]bool{},
-		commitsByLeafKey: map[uint64]uint64{},
+		stolenDevices: map[uint32]bool{}, maxClockOffsets: map[uint32]map[uint32]int64{}, commitsByLeafKey: map[uint64]uint64{},
+	}
+	for _, bounds := range common.ClockBounds {
+		r.maxClockOffsets[bounds.Worker] = bounds.MaxOffsets
 	}
 	for _, device := range common.Devices {
 		r.devices[device.Index] = device
@@ -73,6 +82,7 @@ func newRun(common *history.History) *run {
 		}
 	}
 	for _, revocation := range common.Revocations {
+		r.stolenDevices[revocation.StolenDevice] = true
 		for _, exposure := range revocation.Exposures {
 			r.exposures[deviceGroup{revocation.StolenDevice, exposure.Group}] = exposure
 		}
@@ -84,6 +94,17 @@ func newRun(common *history.History) *run {
 		}
 	}
 	return r
+}
+
+// getEarliestStart returns a time on worker's clock before which attempt had not started, or zero.
+func (r *run) getEarliestStart(attempt *history.Attempt, worker uint32) int64 {
+	sender := r.devices[attempt.Device].GetWorker()
+	if sender == worker {
+		return attempt.Start
+	} else if maxOffset, isKnown := r.maxClockOffsets[sender][worker]; isKnown {
+		return attempt.Start - maxOffset
+	}
+	return 0
 }
 
 // claimLeafKey reports whether no other commit has had the leaf key of commit.
@@ -126,7 +147,7 @@ func (r *run) checkPartition(h *history.History) *Result {
 func (r *run) newChecker(h *history.History) *checker {
 	result := &Result{
 		Violations: []Violation{}, ViolationCounts: map[string]uint64{}, GapCounts: map[GapCause]uint64{},
-		CheckedCounts: map[string]uint64{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0, "P6": 0, "P7": 0},
+		CheckedCounts: map[string]uint64{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0, "P6": 0, "P7": 0, "P8": 0},
 	}
 	c := &checker{
 		Result: result, run: r, history: h,

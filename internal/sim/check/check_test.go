@@ -58,16 +58,57 @@ func buildValidHistory() *history.History {
 		Generations: []*history.Generations{{Count: 4}, {First: 4, Count: 4}, {Count: 1, Used: true}, {First: 1, Count: 1, Used: true}},
 		Pushes:      []*history.Push{{Group: testGroup, Sequence: 3}},
 		Revocations: []*history.Revocation{{
-			Reported: 100, Acknowledged: 200, Done: 300, FinallyDone: true,
+			Reported: 100, Acknowledged: 200, Sealed: 220, Done: 300, FinallyDone: true,
+			PendingLists:   []*history.PendingList{{Time: 150, PendingCount: 1, Groups: []uint64{testGroup}}},
 			SiblingUptimes: []*history.Interval{{Start: 1, End: 100 * second}},
 			Exposures:      []*history.Exposure{{Group: testGroup, HasEpoch: true, HighestEpoch: 1, DecryptedSequences: []uint64{3}, ControlSequence: 3}},
 		}},
 	}
 }
 
+// addFollowUp adds a second revocation of user 0, which stays pending.
+func addFollowUp(h *history.History) *history.Revocation {
+	h.Revocations[0].FollowUp = &history.Revocation{StolenDevice: 9, PreviousCount: 1, PendingGroups: []uint64{testGroup}}
+	return h.Revocations[0].FollowUp
+}
+
+// evictUser turns the refresh into an eviction.
+func evictUser(h *history.History) {
+	h.Logs[0].Leaves[2] = &history.LeafChange{Sequence: 4, Removed: true, Cause: history.LeafChange_EVICTION}
+}
+
+// moveMemberToOtherWorker sends the Add at one second of a clock that is at most maxOffset ahead.
+func moveMemberToOtherWorker(h *history.History, maxOffset int64) {
+	h.Devices[memberDevice].Worker, h.Attempts[addAttempt].Start = 1, second
+	h.ClockBounds = []*history.ClockBounds{{Worker: 1, MaxOffsets: map[uint32]int64{0: maxOffset}}}
+}
+
+func TestRevocationResultCountsFromTheLog(t *testing.T) {
+	type counts struct{ evicted, delegated, exposed int }
+	for name, test := range map[string]struct {
+		mutate   func(*history.History)
+		expected counts
+	}{
+		"eviction":                  {evictUser, counts{evicted: 1}},
+		"Update":                    {func(h *history.History) { h.Logs[0].Leaves[2].Cause = history.LeafChange_UPDATE }, counts{delegated: 1}},
+		"accepted after the report": {func(h *history.History) { h.Attempts[controlAttempt].Start = 96 }, counts{exposed: 1}},
+		"the stolen device's message": {func(h *history.History) {
+			h.Attempts[controlAttempt].Start, h.Attempts[controlAttempt].Device = 96, stolenDevice
+		}, counts{}},
+	} {
+		h := buildValidHistory()
+		test.mutate(h)
+		r := checkHistory(t, h).Revocations[0]
+		if actual := (counts{r.EvictedGroupCount, r.DelegatedGroupCount, r.ExposedMessageCount}); actual != test.expected {
+			t.Errorf("%s: counts = %+v, expected %+v", name, actual, test.expected)
+		}
+	}
+}
+
 func TestValidHistoryPassesEveryPromise(t *testing.T) {
 	result := checkHistory(t, buildValidHistory())
-	if expected := (RevocationResult{1, 1, 1}); len(result.Violations) > 0 || result.Revocations[0] != expected {
+	expected := RevocationResult{GroupCount: 1, VerifiedGroupCount: 1, MaxAttemptCount: 1}
+	if len(result.Violations) > 0 || result.Revocations[0] != expected {
 		t.Fatalf("result = %+v, expected no violation and %+v", result, expected)
 	}
 	for promise, count := range result.CheckedCounts {
@@ -97,6 +138,22 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"P1", "unreadable", func(h *H) { h.Logs[0].Error = "NOT_FOUND" }},
 		{"P2", "handed out", func(h *H) { h.Attempts[claimAttempt].RevocationCount = 0 }},
 		{"P2", "stale leaf entered", func(h *H) { h.Attempts[addAttempt].Start = 201 }},
+		{"P2", "of revocation 2", func(h *H) { addFollowUp(h).Acknowledged = 205 }},
+		{"P2", "stale leaf entered", func(h *H) {
+			addFollowUp(h).Acknowledged, h.Logs[0].Leaves[2].Cause = 240, history.LeafChange_ADD
+		}},
+		{"P2", "stale leaf entered", func(h *H) { moveMemberToOtherWorker(h, second-201) }},
+		{"P3", "counts 1 pending groups but lists 0", func(h *H) { h.Revocations[0].PendingLists[0].Groups = nil }},
+		{"P3", "not listed as pending", func(h *H) { h.Revocations[0].PendingLists[0] = &history.PendingList{Time: 249} }},
+		{"P3", "does not read as pending", func(h *H) { addFollowUp(h).PendingGroups = nil }},
+		{"P3", "epoch after the refresh", func(h *H) {
+			evictUser(h)
+			h.Revocations[0].Done, h.Revocations[0].Exposures[0].HighestEpoch = 0, 2
+		}},
+		{"P3", "not handed", func(h *H) {
+			evictUser(h)
+			h.Revocations[0].Exposures = nil
+		}},
 		{"P3", "done was reported before", func(h *H) { h.Revocations[0].Done = 249 }},
 		{"P3", "does not read as pending", func(h *H) { h.Logs[0].Leaves = h.Logs[0].Leaves[:2] }},
 		{"P3", "not done after", func(h *H) { h.Revocations[0].Done = 61 * second }},
@@ -144,6 +201,11 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"P7", "1 of the 2", func(h *H) { h.Streams[1].Runs[0].Count = 1 }},
 		{"P7", "neither the message at sequence 3", func(h *H) { h.Streams = h.Streams[:1] }},
 		{"P7", "2 readable messages", func(h *H) { h.Streams[1].Runs, h.Streams[1].Gaps = nil, h.Streams[1].Runs }},
+		{"P7", "without a sync", func(h *H) { h.Streams[1].StalledSequence = 5 }},
+		{"P8", "1 µs after the seal", func(h *H) { h.Attempts[controlAttempt].Start = 221 }},
+		{"P8", "2 µs after the seal", func(h *H) {
+			h.Attempts[controlAttempt].Start, h.Revocations[0].PendingLists[0].SealedGroups = 152, []uint64{testGroup}
+		}},
 	} {
 		h := buildValidHistory()
 		test.mutate(h)
@@ -162,11 +224,20 @@ func TestPermittedOutcomesAreNoViolation(t *testing.T) {
 		"clock of another worker": func(h *history.History, _ *history.Revocation) {
 			h.Devices[memberDevice].Worker, h.Attempts[addAttempt].Start = 1, second
 		},
+		"within the bound of a clock's offset": func(h *history.History, _ *history.Revocation) {
+			moveMemberToOtherWorker(h, second-200)
+		},
+		"refresh for an earlier revocation": func(h *history.History, _ *history.Revocation) {
+			addFollowUp(h).Acknowledged = 240
+		},
+		"unlisted after the refresh was sent": func(_ *history.History, r *history.Revocation) {
+			r.PendingLists[0] = &history.PendingList{Time: 250}
+		},
+		"exposed before the seal": func(h *history.History, _ *history.Revocation) {
+			h.Attempts[controlAttempt].Start, h.Pushes = 220, nil
+		},
 		"late sibling": func(_ *history.History, r *history.Revocation) {
 			r.SiblingUptimes[0].Start, r.Done = 65*second, 70*second
-		},
-		"quorum loss": func(h *history.History, r *history.Revocation) {
-			r.Done, h.Faults = 70*second, []*history.Fault{{Nodes: []uint32{1, 2}, Interval: &history.Interval{Start: second, End: 20 * second}}}
 		},
 		"pending with no sibling": func(h *history.History, r *history.Revocation) {
 			h.Logs[0].Leaves, r.SiblingUptimes, r.Done, r.FinallyDone, r.PendingGroups = h.Logs[0].Leaves[:2], nil, 0, false, []uint64{testGroup}

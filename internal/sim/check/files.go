@@ -69,6 +69,9 @@ func (r *Result) mergeResult(other *Result) {
 		total := &r.Revocations[index]
 		total.GroupCount += part.GroupCount
 		total.VerifiedGroupCount += part.VerifiedGroupCount
+		total.EvictedGroupCount += part.EvictedGroupCount
+		total.DelegatedGroupCount += part.DelegatedGroupCount
+		total.ExposedMessageCount += part.ExposedMessageCount
 		total.MaxAttemptCount = max(total.MaxAttemptCount, part.MaxAttemptCount)
 	}
 }

@@ -88,8 +88,8 @@ func (c *checker) getEarliestAppend(g *group, sequence uint64, worker uint32) in
 		for _, record := range g.Records {
 			var firstStart int64
 			for _, attempt := range g.attemptsByDigest[record.Digest] {
-				if c.devices[attempt.Device].GetWorker() == worker && (firstStart == 0 || attempt.Start < firstStart) {
-					firstStart = attempt.Start
+				if start := c.getEarliestStart(attempt, worker); firstStart == 0 || start < firstStart {
+					firstStart = start
 				}
 			}
 			bound = max(bound, firstStart)

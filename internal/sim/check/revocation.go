@@ -2,13 +2,9 @@ package check
 
 import (
 	"slices"
-	"time"
 
 	"korvel.example/korvel/internal/sim/history"
 )
-
-// RefreshBound is P3's limit on the time from a report until every group is refreshed.
-const RefreshBound = 60 * time.Second
 
 // revocationChecker checks one revocation. Its times are on the clock of worker.
 type revocationChecker struct {
@@ -18,32 +14,75 @@ type revocationChecker struct {
 	siblings []*history.Device // drained ones only
 }
 
-func isStale(leaf *history.LeafChange) bool { return !leaf.Removed && leaf.RevocationCount == 0 }
-
-func (c *checker) checkRevocation(revocation *history.Revocation) RevocationResult {
-	r := revocationChecker{checker: c, Revocation: revocation, worker: c.devices[revocation.StolenDevice].GetWorker()}
+func (c *checker) newRevocationChecker(revocation *history.Revocation) *revocationChecker {
+	r := &revocationChecker{checker: c, Revocation: revocation, worker: c.devices[revocation.StolenDevice].GetWorker()}
 	for _, device := range c.devicesByUser[r.User] {
 		if device.Drained {
 			r.siblings = append(r.siblings, device)
 		}
 	}
-	r.checkKeyPackages()
-	r.checkLockout()
+	return r
+}
+
+func (r *revocationChecker) isStale(leaf *history.LeafChange) bool {
+	return !leaf.Removed && leaf.RevocationCount <= r.PreviousCount
+}
+
+// findRefresh returns the change that ended the user's last stale leaf in g, or nil if there was no
+// such leaf or it remains.
+func (r *revocationChecker) findRefresh(g *group) (refresh *history.LeafChange, isFinished bool) {
+	for _, leaf := range slices.Backward(g.leavesByUser[r.User]) {
+		if r.isStale(leaf) {
+			return refresh, refresh != nil
+		}
+		refresh = leaf
+	}
+	return nil, true
+}
+
+func (c *checker) checkRevocation(revocation *history.Revocation) RevocationResult {
+	r := c.newRevocationChecker(revocation)
+	r.checkServiceAnswers()
+	if r.FollowUp != nil {
+		c.newRevocationChecker(r.FollowUp).checkServiceAnswers()
+	}
 	if c.history == c.common {
 		r.checkOutcome()
+		r.checkRefreshBound()
 	}
 	result := RevocationResult{MaxAttemptCount: r.computeMaxAttemptCount()}
 	for _, g := range c.groupsByUser[r.User] {
-		r.compareSiblings(g)
-		refresh, isRefreshed := r.checkStatus(g)
-		if g.isMember(r.User) {
-			result.GroupCount++
-			if isRefreshed && r.Done != 0 && r.verifyGroup(g, refresh, c.exposures[deviceGroup{r.StolenDevice, g.Group}]) {
-				result.VerifiedGroupCount++
-			}
-		}
+		r.checkGroup(g, &result)
 	}
 	return result
+}
+
+// checkServiceAnswers makes the checks that need neither a sibling nor the stolen state.
+func (r *revocationChecker) checkServiceAnswers() {
+	r.checkKeyPackages()
+	r.checkLockout()
+	r.checkPendingLists()
+}
+
+func (r *revocationChecker) checkGroup(g *group, result *RevocationResult) {
+	exposure := r.exposures[deviceGroup{r.StolenDevice, g.Group}]
+	r.compareSiblings(g)
+	r.checkSeal(g, exposure)
+	result.ExposedMessageCount += r.countExposedMessages(g, exposure)
+	refresh, isFinished := r.findRefresh(g)
+	isEvicted := refresh.GetCause() == history.LeafChange_EVICTION
+	if isEvicted {
+		result.EvictedGroupCount++
+	} else if refresh.GetCause() == history.LeafChange_UPDATE {
+		result.DelegatedGroupCount++
+	}
+	isLockedOut := isFinished && r.checkRefresh(g, refresh, exposure)
+	if g.isMember(r.User) || isEvicted {
+		result.GroupCount++
+		if isLockedOut && r.Done != 0 && r.checkProbe(g, refresh, exposure) {
+			result.VerifiedGroupCount++
+		}
+	}
 }
 
 // compareSiblings checks that all siblings ended in the same state of g (P4).
@@ -66,13 +105,19 @@ func (r *revocationChecker) isAfterAcknowledgement(time int64) bool {
 // stale leaf enters a group.
 func (r *revocationChecker) checkKeyPackages() {
 	for _, claim := range r.claims[r.User] {
-		if r.devices[claim.Device].GetWorker() == r.worker && r.isAfterAcknowledgement(claim.Start) {
-			r.require("P2", !claim.IsAccepted() || claim.RevocationCount > 0, "user %d: a stale KeyPackage was handed out %d µs after the acknowledgement", r.User, claim.Start-r.Acknowledged)
+		if start := r.getEarliestStart(claim, r.worker); r.isAfterAcknowledgement(start) {
+			r.require("P2", !claim.IsAccepted() || claim.RevocationCount > r.PreviousCount,
+				"user %d: a stale KeyPackage was handed out %d µs after the acknowledgement of revocation %d",
+				r.User, start-r.Acknowledged, r.PreviousCount+1)
 		}
 	}
 	for _, g := range r.groupsByUser[r.User] {
-		for _, leaf := range g.leavesByUser[r.User] {
-			if isStale(leaf) {
+		leaves := g.leavesByUser[r.User]
+		for index, leaf := range leaves {
+			// A refresh for an earlier revocation uses no KeyPackage, and leaves the group pending.
+			isEarlierRefresh := index > 0 && leaf.Cause != history.LeafChange_ADD &&
+				!leaves[index-1].Removed && leaves[index-1].RevocationCount < leaf.RevocationCount
+			if r.isStale(leaf) && !isEarlierRefresh {
 				r.require("P2", !r.isAfterAcknowledgement(r.getEarliestAppend(g, leaf.Sequence, r.worker)),
 					"user %d: a stale leaf entered group %d at sequence %d, after the acknowledgement", r.User, g.Group, leaf.Sequence)
 			}
@@ -110,9 +155,8 @@ func (r *revocationChecker) checkOutcome() {
 		r.require("P4", sibling.StateDigest == r.siblings[0].StateDigest,
 			"user %d: siblings %d and %d have different state digests", r.User, r.siblings[0].Index, sibling.Index)
 	}
-	elapsed := r.computeBoundedTime()
-	r.require("P3", elapsed <= RefreshBound, "user %d: not done after %v with a sibling online and a quorum", r.User, elapsed)
-	r.require("P3", r.ExposedRevocationCount == 0, "user %d: the stolen state derived a derivation epoch from after its revocation", r.User)
+	r.require("P3", r.ExposedRevocationCount <= r.PreviousCount,
+		"user %d: the stolen state derived a derivation epoch from after its revocation", r.User)
 	r.require("P3", r.RevokedSiblingCount == 0, "user %d: %d siblings of the stolen device were revoked", r.User, r.RevokedSiblingCount)
 	if r.Done == 0 {
 		return
@@ -122,44 +166,45 @@ func (r *revocationChecker) checkOutcome() {
 	r.require("P3", hasControl, "user %d: the stolen state decrypted no control probe, so the verification is void", r.User)
 }
 
-// checkStatus compares the reported status with g's log (P3). It returns whether no stale leaf is
-// left, and the commit that ended the last one, if there was one.
-func (r *revocationChecker) checkStatus(g *group) (refresh *history.Record, isRefreshed bool) {
-	leaves := g.leavesByUser[r.User]
-	index := len(leaves)
-	for index > 0 && !isStale(leaves[index-1]) {
-		index--
-	}
-	switch index {
-	case 0:
-		return nil, true
-	case len(leaves):
-		r.require("P3", r.Done == 0 && !r.FinallyDone && slices.Contains(r.PendingGroups, g.Group),
-			"user %d: group %d still has a stale leaf but does not read as pending", r.User, g.Group)
-		return nil, false
-	}
-	sequence := leaves[index].Sequence
-	return g.getRecord(sequence), r.require("P3", r.Done == 0 || r.getEarliestAppend(g, sequence, r.worker) <= r.Done,
-		"user %d: done was reported before the refresh at sequence %d of group %d", r.User, sequence, g.Group)
+// requireAll returns a function that checks conditions of P3 in g until one fails, and their conjunction.
+func (r *revocationChecker) requireAll(g *group) (require func(holds bool, failure string), allHold *bool) {
+	allHold = new(true)
+	return func(holds bool, failure string) {
+		*allHold = *allHold && r.require("P3", holds, "user %d, group %d: %s", r.User, g.Group, failure)
+	}, allHold
 }
 
-// verifyGroup checks that the stolen state is locked out of g and that every sibling follows it (P3).
-func (r *revocationChecker) verifyGroup(g *group, refresh *history.Record, exposure *history.Exposure) bool {
-	isVerified := true
-	require := func(holds bool, failure string) {
-		isVerified = isVerified && r.require("P3", holds, "user %d, group %d: %s", r.User, g.Group, failure)
+// checkRefresh checks that done followed refresh, and that refresh locked the stolen state out of g (P3).
+// refresh is nil if the user never had a stale leaf in g.
+func (r *revocationChecker) checkRefresh(g *group, refresh *history.LeafChange, exposure *history.Exposure) bool {
+	require, allHold := r.requireAll(g)
+	commit := g.getRecord(refresh.GetSequence())
+	require(r.Done == 0 || r.getEarliestAppend(g, refresh.GetSequence(), r.worker) <= r.Done, "done was reported before the refresh")
+	require(!exposure.GetHasEpoch() || commit != nil && exposure.HighestEpoch <= commit.Epoch,
+		"the stolen state derived an epoch after the refresh")
+	return *allHold
+}
+
+// checkProbe checks that every sibling, and not the stolen state, decrypts the probe of g (P3).
+func (r *revocationChecker) checkProbe(g *group, refresh *history.LeafChange, exposure *history.Exposure) bool {
+	if exposure == nil && !r.hasSurvivingDevice() {
+		return false // The worker has no session that can read the log of another worker's group.
 	}
+	require, allHold := r.requireAll(g)
 	require(g.getRecord(g.ProbeSequence) != nil, "no probe was accepted")
 	require(exposure != nil, "the log was not handed to the stolen state")
 	require(refresh == nil || exposure.GetHasEpoch(), "the stolen state holds no epoch of its stale leaf, so the verification is void")
-	require(!exposure.GetHasEpoch() || refresh != nil && exposure.HighestEpoch <= refresh.Epoch, "the stolen state derived an epoch after the refresh")
 	require(!slices.Contains(exposure.GetDecryptedSequences(), g.ProbeSequence), "the stolen state decrypted the probe")
 	for _, sibling := range r.siblings {
 		stream := r.streams[deviceGroup{sibling.Index, g.Group}]
 		require(containsSequence(stream.GetRuns(), g.ProbeSequence), "a sibling did not decrypt the probe")
 		require(g.hasConverged(stream), "a sibling holds another epoch authenticator")
 	}
-	return isVerified
+	return *allHold
+}
+
+func (r *revocationChecker) hasSurvivingDevice() bool {
+	return slices.ContainsFunc(r.devicesByUser[r.User], func(device *history.Device) bool { return !r.stolenDevices[device.Index] })
 }
 
 // computeMaxAttemptCount returns the most distinct commits that siblings sent to one group
@@ -169,7 +214,7 @@ func (r *revocationChecker) computeMaxAttemptCount() (maximum int) {
 	for _, device := range r.devicesByUser[r.User] {
 		for _, a := range r.attempts[device.Index] {
 			isInInterval := a.Start >= r.Reported && (r.Done == 0 || a.Start <= r.Done)
-			if device.Index != r.StolenDevice && a.Operation == history.Attempt_COMMIT && isInInterval && !seen[a.Digest] {
+			if !r.stolenDevices[device.Index] && a.Operation == history.Attempt_COMMIT && isInInterval && !seen[a.Digest] {
 				seen[a.Digest] = true
 				counts[a.Group]++
 				maximum = max(maximum, counts[a.Group])
@@ -177,30 +222,4 @@ func (r *revocationChecker) computeMaxAttemptCount() (maximum int) {
 		}
 	}
 	return maximum
-}
-
-// computeBoundedTime returns how long, from the report until done, a sibling was online and fewer
-// than two nodes were faulty, so that every shard of three replicas had a quorum.
-func (r *revocationChecker) computeBoundedTime() (total time.Duration) {
-	times := []int64{r.Reported, r.Done}
-	for _, uptime := range r.SiblingUptimes {
-		times = append(times, uptime.Start, uptime.End)
-	}
-	for _, fault := range r.common.Faults {
-		times = append(times, fault.Interval.GetStart(), fault.Interval.GetEnd())
-	}
-	slices.Sort(times)
-	for index, start := range times[:len(times)-1] {
-		containsStart := func(i *history.Interval) bool { return i.GetStart() <= start && start < i.GetEnd() }
-		faultyNodeCount := 0
-		for _, fault := range r.common.Faults {
-			if containsStart(fault.Interval) {
-				faultyNodeCount += len(fault.Nodes)
-			}
-		}
-		if start >= r.Reported && (r.Done == 0 || start < r.Done) && faultyNodeCount < 2 && slices.ContainsFunc(r.SiblingUptimes, containsStart) {
-			total += time.Duration(times[index+1]-start) * time.Microsecond
-		}
-	}
-	return total
 }

@@ -11,6 +11,10 @@ func (c *checker) checkStreams() {
 	for _, stream := range c.history.Streams {
 		c.checkRuns(stream)
 		c.checkGaps(stream)
+		if stream.StalledSequence != 0 {
+			c.addViolation("P7", "group %d: connected device %d did not get the message at sequence %d without a sync",
+				stream.Group, stream.Device, stream.StalledSequence)
+		}
 	}
 	for _, device := range c.common.Devices {
 		if !device.Drained {

@@ -71,7 +71,64 @@ func (x Attempt_Operation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Attempt_Operation.Descriptor instead.
 func (Attempt_Operation) EnumDescriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{5, 0}
+}
+
+type LeafChange_Cause int32
+
+const (
+	// The creation, or the update path of the user's own commit.
+	LeafChange_OWN_COMMIT LeafChange_Cause = 0
+	LeafChange_ADD        LeafChange_Cause = 1
+	LeafChange_UPDATE     LeafChange_Cause = 2
+	LeafChange_REMOVE     LeafChange_Cause = 3
+	// A Remove that the service proposed.
+	LeafChange_EVICTION LeafChange_Cause = 4
+)
+
+// Enum value maps for LeafChange_Cause.
+var (
+	LeafChange_Cause_name = map[int32]string{
+		0: "OWN_COMMIT",
+		1: "ADD",
+		2: "UPDATE",
+		3: "REMOVE",
+		4: "EVICTION",
+	}
+	LeafChange_Cause_value = map[string]int32{
+		"OWN_COMMIT": 0,
+		"ADD":        1,
+		"UPDATE":     2,
+		"REMOVE":     3,
+		"EVICTION":   4,
+	}
+)
+
+func (x LeafChange_Cause) Enum() *LeafChange_Cause {
+	p := new(LeafChange_Cause)
+	*p = x
+	return p
+}
+
+func (x LeafChange_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LeafChange_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_sim_history_history_proto_enumTypes[1].Descriptor()
+}
+
+func (LeafChange_Cause) Type() protoreflect.EnumType {
+	return &file_internal_sim_history_history_proto_enumTypes[1]
+}
+
+func (x LeafChange_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LeafChange_Cause.Descriptor instead.
+func (LeafChange_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // History is what clients sent and got back. Every field is repeated, so histories merge by
@@ -90,6 +147,8 @@ type History struct {
 	Revocations   []*Revocation          `protobuf:"bytes,8,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	Faults        []*Fault               `protobuf:"bytes,9,rep,name=faults,proto3" json:"faults,omitempty"`
 	Summaries     []*Summary             `protobuf:"bytes,10,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	Placements    []*Placement           `protobuf:"bytes,11,rep,name=placements,proto3" json:"placements,omitempty"`
+	ClockBounds   []*ClockBounds         `protobuf:"bytes,12,rep,name=clock_bounds,json=clockBounds,proto3" json:"clock_bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +253,135 @@ func (x *History) GetSummaries() []*Summary {
 	return nil
 }
 
+func (x *History) GetPlacements() []*Placement {
+	if x != nil {
+		return x.Placements
+	}
+	return nil
+}
+
+func (x *History) GetClockBounds() []*ClockBounds {
+	if x != nil {
+		return x.ClockBounds
+	}
+	return nil
+}
+
+// ClockBounds relates the clock of one worker to those of its peers, without synchronisation.
+type ClockBounds struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	// By peer: an upper bound of this worker's clock minus the peer's during the measured phase.
+	MaxOffsets    map[uint32]int64 `protobuf:"bytes,2,rep,name=max_offsets,json=maxOffsets,proto3" json:"max_offsets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockBounds) Reset() {
+	*x = ClockBounds{}
+	mi := &file_internal_sim_history_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockBounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockBounds) ProtoMessage() {}
+
+func (x *ClockBounds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sim_history_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockBounds.ProtoReflect.Descriptor instead.
+func (*ClockBounds) Descriptor() ([]byte, []int) {
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockBounds) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *ClockBounds) GetMaxOffsets() map[uint32]int64 {
+	if x != nil {
+		return x.MaxOffsets
+	}
+	return nil
+}
+
+// Placement lists the replicas of every shard of a local cluster, from time until the next Placement.
+type Placement struct {
+	state         protoimpl.MessageState         `protogen:"open.v1"`
+	Time          int64                          `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	NodeCount     uint32                         `protobuf:"varint,2,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	Shards        map[string]*Placement_Replicas `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Placement) Reset() {
+	*x = Placement{}
+	mi := &file_internal_sim_history_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Placement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Placement) ProtoMessage() {}
+
+func (x *Placement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sim_history_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Placement.ProtoReflect.Descriptor instead.
+func (*Placement) Descriptor() ([]byte, []int) {
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Placement) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Placement) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
+func (x *Placement) GetShards() map[string]*Placement_Replicas {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 type Interval struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -204,7 +392,7 @@ type Interval struct {
 
 func (x *Interval) Reset() {
 	*x = Interval{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[1]
+	mi := &file_internal_sim_history_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +404,7 @@ func (x *Interval) String() string {
 func (*Interval) ProtoMessage() {}
 
 func (x *Interval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[1]
+	mi := &file_internal_sim_history_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +417,7 @@ func (x *Interval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interval.ProtoReflect.Descriptor instead.
 func (*Interval) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{1}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Interval) GetStart() int64 {
@@ -263,7 +451,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[2]
+	mi := &file_internal_sim_history_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +463,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[2]
+	mi := &file_internal_sim_history_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +476,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{2}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Device) GetIndex() uint32 {
@@ -360,7 +548,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[3]
+	mi := &file_internal_sim_history_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +560,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[3]
+	mi := &file_internal_sim_history_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +573,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{3}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Attempt) GetDevice() uint32 {
@@ -499,7 +687,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[4]
+	mi := &file_internal_sim_history_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +699,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[4]
+	mi := &file_internal_sim_history_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +712,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{4}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Observation) GetDevice() uint32 {
@@ -596,7 +784,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[5]
+	mi := &file_internal_sim_history_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +796,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[5]
+	mi := &file_internal_sim_history_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +809,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{5}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Span) GetFirst() uint64 {
@@ -657,13 +845,15 @@ type Stream struct {
 	Sequence      uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Authenticator uint64 `protobuf:"fixed64,7,opt,name=authenticator,proto3" json:"authenticator,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A message that had not reached the connected device when the simulator made it sync.
+	StalledSequence uint64 `protobuf:"varint,8,opt,name=stalled_sequence,json=stalledSequence,proto3" json:"stalled_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[6]
+	mi := &file_internal_sim_history_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +865,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[6]
+	mi := &file_internal_sim_history_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +878,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{6}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Stream) GetDevice() uint32 {
@@ -740,6 +930,13 @@ func (x *Stream) GetAuthenticator() uint64 {
 	return 0
 }
 
+func (x *Stream) GetStalledSequence() uint64 {
+	if x != nil {
+		return x.StalledSequence
+	}
+	return 0
+}
+
 // GroupLog is a group's log as a member fetched it after all faults had healed.
 type GroupLog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -757,7 +954,7 @@ type GroupLog struct {
 
 func (x *GroupLog) Reset() {
 	*x = GroupLog{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[7]
+	mi := &file_internal_sim_history_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +966,7 @@ func (x *GroupLog) String() string {
 func (*GroupLog) ProtoMessage() {}
 
 func (x *GroupLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[7]
+	mi := &file_internal_sim_history_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +979,7 @@ func (x *GroupLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLog.ProtoReflect.Descriptor instead.
 func (*GroupLog) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{7}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupLog) GetGroup() uint64 {
@@ -831,7 +1028,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[8]
+	mi := &file_internal_sim_history_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +1040,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[8]
+	mi := &file_internal_sim_history_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +1053,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{8}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetKind() v1.Record_Kind {
@@ -887,13 +1084,14 @@ type LeafChange struct {
 	User            uint32                 `protobuf:"varint,2,opt,name=user,proto3" json:"user,omitempty"`
 	Removed         bool                   `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
 	RevocationCount uint64                 `protobuf:"varint,4,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	Cause           LeafChange_Cause       `protobuf:"varint,5,opt,name=cause,proto3,enum=korvel.sim.LeafChange_Cause" json:"cause,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeafChange) Reset() {
 	*x = LeafChange{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[9]
+	mi := &file_internal_sim_history_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1103,7 @@ func (x *LeafChange) String() string {
 func (*LeafChange) ProtoMessage() {}
 
 func (x *LeafChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[9]
+	mi := &file_internal_sim_history_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1116,7 @@ func (x *LeafChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeafChange.ProtoReflect.Descriptor instead.
 func (*LeafChange) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{9}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LeafChange) GetSequence() uint64 {
@@ -949,6 +1147,13 @@ func (x *LeafChange) GetRevocationCount() uint64 {
 	return 0
 }
 
+func (x *LeafChange) GetCause() LeafChange_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return LeafChange_OWN_COMMIT
+}
+
 // Generations is a range of one operation ratchet that the service reserved or a device used.
 type Generations struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -964,7 +1169,7 @@ type Generations struct {
 
 func (x *Generations) Reset() {
 	*x = Generations{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[10]
+	mi := &file_internal_sim_history_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1181,7 @@ func (x *Generations) String() string {
 func (*Generations) ProtoMessage() {}
 
 func (x *Generations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[10]
+	mi := &file_internal_sim_history_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1194,7 @@ func (x *Generations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generations.ProtoReflect.Descriptor instead.
 func (*Generations) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{10}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Generations) GetDevice() uint32 {
@@ -1039,7 +1244,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[11]
+	mi := &file_internal_sim_history_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1256,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[11]
+	mi := &file_internal_sim_history_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1269,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{11}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Push) GetDevice() uint32 {
@@ -1088,7 +1293,7 @@ func (x *Push) GetSequence() uint64 {
 	return 0
 }
 
-// Revocation describes the first revocation of an account, whose revocation count is 1.
+// Revocation describes the revocation of one device.
 type Revocation struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Block        uint32                 `protobuf:"varint,1,opt,name=block,proto3" json:"block,omitempty"`
@@ -1112,13 +1317,24 @@ type Revocation struct {
 	MalformedCommits []uint64 `protobuf:"fixed64,14,rep,packed,name=malformed_commits,json=malformedCommits,proto3" json:"malformed_commits,omitempty"`
 	// Digests of its commits that only its siblings cannot process.
 	HijackingCommits []uint64 `protobuf:"fixed64,15,rep,packed,name=hijacking_commits,json=hijackingCommits,proto3" json:"hijacking_commits,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The number of the user's earlier revocations. A leaf or KeyPackage with at most this count is stale.
+	PreviousCount uint64 `protobuf:"varint,16,opt,name=previous_count,json=previousCount,proto3" json:"previous_count,omitempty"`
+	// When a client heard that every group is sealed or finished.
+	Sealed int64 `protobuf:"varint,17,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// The pending lists that were read before done, in order.
+	PendingLists []*PendingList `protobuf:"bytes,18,rep,name=pending_lists,json=pendingLists,proto3" json:"pending_lists,omitempty"`
+	// The shards of the account and of the groups. Set only in a history that has a Placement.
+	AccountShard string            `protobuf:"bytes,19,opt,name=account_shard,json=accountShard,proto3" json:"account_shard,omitempty"`
+	GroupShards  map[uint64]string `protobuf:"bytes,20,rep,name=group_shards,json=groupShards,proto3" json:"group_shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The revocation of a sibling after the final logs were read, with every device of the user stopped.
+	FollowUp      *Revocation `protobuf:"bytes,21,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[12]
+	mi := &file_internal_sim_history_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1346,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[12]
+	mi := &file_internal_sim_history_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1359,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{12}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Revocation) GetBlock() uint32 {
@@ -1251,6 +1467,119 @@ func (x *Revocation) GetHijackingCommits() []uint64 {
 	return nil
 }
 
+func (x *Revocation) GetPreviousCount() uint64 {
+	if x != nil {
+		return x.PreviousCount
+	}
+	return 0
+}
+
+func (x *Revocation) GetSealed() int64 {
+	if x != nil {
+		return x.Sealed
+	}
+	return 0
+}
+
+func (x *Revocation) GetPendingLists() []*PendingList {
+	if x != nil {
+		return x.PendingLists
+	}
+	return nil
+}
+
+func (x *Revocation) GetAccountShard() string {
+	if x != nil {
+		return x.AccountShard
+	}
+	return ""
+}
+
+func (x *Revocation) GetGroupShards() map[uint64]string {
+	if x != nil {
+		return x.GroupShards
+	}
+	return nil
+}
+
+func (x *Revocation) GetFollowUp() *Revocation {
+	if x != nil {
+		return x.FollowUp
+	}
+	return nil
+}
+
+// PendingList is one reply that lists the groups of a revocation that are not finished.
+type PendingList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the reply arrived.
+	Time         int64  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	PendingCount uint32 `protobuf:"varint,2,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	// Both are sorted. sealed_groups is a subset of groups.
+	Groups        []uint64 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	SealedGroups  []uint64 `protobuf:"varint,4,rep,packed,name=sealed_groups,json=sealedGroups,proto3" json:"sealed_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingList) Reset() {
+	*x = PendingList{}
+	mi := &file_internal_sim_history_history_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingList) ProtoMessage() {}
+
+func (x *PendingList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sim_history_history_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingList.ProtoReflect.Descriptor instead.
+func (*PendingList) Descriptor() ([]byte, []int) {
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *PendingList) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *PendingList) GetPendingCount() uint32 {
+	if x != nil {
+		return x.PendingCount
+	}
+	return 0
+}
+
+func (x *PendingList) GetGroups() []uint64 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *PendingList) GetSealedGroups() []uint64 {
+	if x != nil {
+		return x.SealedGroups
+	}
+	return nil
+}
+
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -1262,7 +1591,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[13]
+	mi := &file_internal_sim_history_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1603,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[13]
+	mi := &file_internal_sim_history_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1616,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{13}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Progress) GetTime() int64 {
@@ -1313,11 +1642,12 @@ func (x *Progress) GetPendingCount() uint32 {
 
 // Exposure is what the stolen state derived from one leaked group log.
 type Exposure struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Group              uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	HasEpoch           bool                   `protobuf:"varint,2,opt,name=has_epoch,json=hasEpoch,proto3" json:"has_epoch,omitempty"`
-	HighestEpoch       uint64                 `protobuf:"varint,3,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
-	DecryptedSequences []uint64               `protobuf:"varint,4,rep,packed,name=decrypted_sequences,json=decryptedSequences,proto3" json:"decrypted_sequences,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Group        uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	HasEpoch     bool                   `protobuf:"varint,2,opt,name=has_epoch,json=hasEpoch,proto3" json:"has_epoch,omitempty"`
+	HighestEpoch uint64                 `protobuf:"varint,3,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
+	// Every message after the theft that the stolen state decrypts, in ascending order.
+	DecryptedSequences []uint64 `protobuf:"varint,4,rep,packed,name=decrypted_sequences,json=decryptedSequences,proto3" json:"decrypted_sequences,omitempty"`
 	// The probe from before the report, if this group had one.
 	ControlSequence uint64 `protobuf:"varint,5,opt,name=control_sequence,json=controlSequence,proto3" json:"control_sequence,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1326,7 +1656,7 @@ type Exposure struct {
 
 func (x *Exposure) Reset() {
 	*x = Exposure{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[14]
+	mi := &file_internal_sim_history_history_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1668,7 @@ func (x *Exposure) String() string {
 func (*Exposure) ProtoMessage() {}
 
 func (x *Exposure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[14]
+	mi := &file_internal_sim_history_history_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1681,7 @@ func (x *Exposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
 func (*Exposure) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{14}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Exposure) GetGroup() uint64 {
@@ -1404,7 +1734,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[15]
+	mi := &file_internal_sim_history_history_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1746,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[15]
+	mi := &file_internal_sim_history_history_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1759,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{15}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fault) GetKind() string {
@@ -1478,7 +1808,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[16]
+	mi := &file_internal_sim_history_history_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1820,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[16]
+	mi := &file_internal_sim_history_history_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1833,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{16}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Histogram) GetCounts() map[int32]uint64 {
@@ -1531,7 +1861,7 @@ type Second struct {
 
 func (x *Second) Reset() {
 	*x = Second{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[17]
+	mi := &file_internal_sim_history_history_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1873,7 @@ func (x *Second) String() string {
 func (*Second) ProtoMessage() {}
 
 func (x *Second) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[17]
+	mi := &file_internal_sim_history_history_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1886,7 @@ func (x *Second) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Second.ProtoReflect.Descriptor instead.
 func (*Second) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{17}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Second) GetAcknowledgements() *Histogram {
@@ -1602,7 +1932,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[18]
+	mi := &file_internal_sim_history_history_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1944,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[18]
+	mi := &file_internal_sim_history_history_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1957,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{18}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Summary) GetWorkload() string {
@@ -1728,12 +2058,56 @@ func (x *Summary) GetRequests() map[string]uint64 {
 	return nil
 }
 
+type Placement_Replicas struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Placement_Replicas) Reset() {
+	*x = Placement_Replicas{}
+	mi := &file_internal_sim_history_history_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Placement_Replicas) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Placement_Replicas) ProtoMessage() {}
+
+func (x *Placement_Replicas) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sim_history_history_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Placement_Replicas.ProtoReflect.Descriptor instead.
+func (*Placement_Replicas) Descriptor() ([]byte, []int) {
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *Placement_Replicas) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 var File_internal_sim_history_history_proto protoreflect.FileDescriptor
 
 const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/sim/history/history.proto\x12\n" +
-	"korvel.sim\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xfa\x03\n" +
+	"korvel.sim\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xed\x04\n" +
 	"\aHistory\x12,\n" +
 	"\adevices\x18\x01 \x03(\v2\x12.korvel.sim.DeviceR\adevices\x12/\n" +
 	"\battempts\x18\x02 \x03(\v2\x13.korvel.sim.AttemptR\battempts\x12;\n" +
@@ -1745,7 +2119,28 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\vrevocations\x18\b \x03(\v2\x16.korvel.sim.RevocationR\vrevocations\x12)\n" +
 	"\x06faults\x18\t \x03(\v2\x11.korvel.sim.FaultR\x06faults\x121\n" +
 	"\tsummaries\x18\n" +
-	" \x03(\v2\x13.korvel.sim.SummaryR\tsummaries\"2\n" +
+	" \x03(\v2\x13.korvel.sim.SummaryR\tsummaries\x125\n" +
+	"\n" +
+	"placements\x18\v \x03(\v2\x15.korvel.sim.PlacementR\n" +
+	"placements\x12:\n" +
+	"\fclock_bounds\x18\f \x03(\v2\x17.korvel.sim.ClockBoundsR\vclockBounds\"\xae\x01\n" +
+	"\vClockBounds\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12H\n" +
+	"\vmax_offsets\x18\x02 \x03(\v2'.korvel.sim.ClockBounds.MaxOffsetsEntryR\n" +
+	"maxOffsets\x1a=\n" +
+	"\x0fMaxOffsetsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf6\x01\n" +
+	"\tPlacement\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x02 \x01(\rR\tnodeCount\x129\n" +
+	"\x06shards\x18\x03 \x03(\v2!.korvel.sim.Placement.ShardsEntryR\x06shards\x1a \n" +
+	"\bReplicas\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x1aY\n" +
+	"\vShardsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x124\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.korvel.sim.Placement.ReplicasR\x05value:\x028\x01\"2\n" +
 	"\bInterval\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\"\x9f\x01\n" +
@@ -1789,7 +2184,7 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05count\"\xda\x01\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\"\x85\x02\n" +
 	"\x06Stream\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\rR\x06device\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12$\n" +
@@ -1797,7 +2192,8 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x04gaps\x18\x04 \x03(\v2\x10.korvel.sim.SpanR\x04gaps\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12$\n" +
-	"\rauthenticator\x18\a \x01(\x06R\rauthenticator\"\xbb\x01\n" +
+	"\rauthenticator\x18\a \x01(\x06R\rauthenticator\x12)\n" +
+	"\x10stalled_sequence\x18\b \x01(\x04R\x0fstalledSequence\"\xbb\x01\n" +
 	"\bGroupLog\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12,\n" +
 	"\arecords\x18\x02 \x03(\v2\x12.korvel.sim.RecordR\arecords\x12.\n" +
@@ -1807,13 +2203,23 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x06Record\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.korvel.v1.Record.KindR\x04kind\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x81\x01\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xfd\x01\n" +
 	"\n" +
 	"LeafChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\rR\x04user\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12)\n" +
-	"\x10revocation_count\x18\x04 \x01(\x04R\x0frevocationCount\"\x7f\n" +
+	"\x10revocation_count\x18\x04 \x01(\x04R\x0frevocationCount\x122\n" +
+	"\x05cause\x18\x05 \x01(\x0e2\x1c.korvel.sim.LeafChange.CauseR\x05cause\"F\n" +
+	"\x05Cause\x12\x0e\n" +
+	"\n" +
+	"OWN_COMMIT\x10\x00\x12\a\n" +
+	"\x03ADD\x10\x01\x12\n" +
+	"\n" +
+	"\x06UPDATE\x10\x02\x12\n" +
+	"\n" +
+	"\x06REMOVE\x10\x03\x12\f\n" +
+	"\bEVICTION\x10\x04\"\x7f\n" +
 	"\vGenerations\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\rR\x06device\x12\x18\n" +
 	"\aratchet\x18\x02 \x01(\x06R\aratchet\x12\x14\n" +
@@ -1823,7 +2229,7 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x04Push\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\rR\x06device\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe6\x04\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xc9\a\n" +
 	"\n" +
 	"Revocation\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\rR\x05block\x12\x12\n" +
@@ -1841,7 +2247,21 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x18exposed_revocation_count\x18\f \x01(\x04R\x16exposedRevocationCount\x122\n" +
 	"\x15revoked_sibling_count\x18\r \x01(\rR\x13revokedSiblingCount\x12+\n" +
 	"\x11malformed_commits\x18\x0e \x03(\x06R\x10malformedCommits\x12+\n" +
-	"\x11hijacking_commits\x18\x0f \x03(\x06R\x10hijackingCommits\"j\n" +
+	"\x11hijacking_commits\x18\x0f \x03(\x06R\x10hijackingCommits\x12%\n" +
+	"\x0eprevious_count\x18\x10 \x01(\x04R\rpreviousCount\x12\x16\n" +
+	"\x06sealed\x18\x11 \x01(\x03R\x06sealed\x12<\n" +
+	"\rpending_lists\x18\x12 \x03(\v2\x17.korvel.sim.PendingListR\fpendingLists\x12#\n" +
+	"\raccount_shard\x18\x13 \x01(\tR\faccountShard\x12J\n" +
+	"\fgroup_shards\x18\x14 \x03(\v2'.korvel.sim.Revocation.GroupShardsEntryR\vgroupShards\x123\n" +
+	"\tfollow_up\x18\x15 \x01(\v2\x16.korvel.sim.RevocationR\bfollowUp\x1a>\n" +
+	"\x10GroupShardsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x83\x01\n" +
+	"\vPendingList\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +
+	"\rpending_count\x18\x02 \x01(\rR\fpendingCount\x12\x16\n" +
+	"\x06groups\x18\x03 \x03(\x04R\x06groups\x12#\n" +
+	"\rsealed_groups\x18\x04 \x03(\x04R\fsealedGroups\"j\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0efinished_count\x18\x02 \x01(\rR\rfinishedCount\x12#\n" +
@@ -1907,74 +2327,91 @@ func file_internal_sim_history_history_proto_rawDescGZIP() []byte {
 	return file_internal_sim_history_history_proto_rawDescData
 }
 
-var file_internal_sim_history_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_sim_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_sim_history_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_sim_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_sim_history_history_proto_goTypes = []any{
-	(Attempt_Operation)(0), // 0: korvel.sim.Attempt.Operation
-	(*History)(nil),        // 1: korvel.sim.History
-	(*Interval)(nil),       // 2: korvel.sim.Interval
-	(*Device)(nil),         // 3: korvel.sim.Device
-	(*Attempt)(nil),        // 4: korvel.sim.Attempt
-	(*Observation)(nil),    // 5: korvel.sim.Observation
-	(*Span)(nil),           // 6: korvel.sim.Span
-	(*Stream)(nil),         // 7: korvel.sim.Stream
-	(*GroupLog)(nil),       // 8: korvel.sim.GroupLog
-	(*Record)(nil),         // 9: korvel.sim.Record
-	(*LeafChange)(nil),     // 10: korvel.sim.LeafChange
-	(*Generations)(nil),    // 11: korvel.sim.Generations
-	(*Push)(nil),           // 12: korvel.sim.Push
-	(*Revocation)(nil),     // 13: korvel.sim.Revocation
-	(*Progress)(nil),       // 14: korvel.sim.Progress
-	(*Exposure)(nil),       // 15: korvel.sim.Exposure
-	(*Fault)(nil),          // 16: korvel.sim.Fault
-	(*Histogram)(nil),      // 17: korvel.sim.Histogram
-	(*Second)(nil),         // 18: korvel.sim.Second
-	(*Summary)(nil),        // 19: korvel.sim.Summary
-	nil,                    // 20: korvel.sim.Histogram.CountsEntry
-	nil,                    // 21: korvel.sim.Summary.CountersEntry
-	nil,                    // 22: korvel.sim.Summary.FailuresEntry
-	nil,                    // 23: korvel.sim.Summary.RequestsEntry
-	(v1.Error_Code)(0),     // 24: korvel.v1.Error.Code
-	(v1.Record_Kind)(0),    // 25: korvel.v1.Record.Kind
+	(Attempt_Operation)(0),     // 0: korvel.sim.Attempt.Operation
+	(LeafChange_Cause)(0),      // 1: korvel.sim.LeafChange.Cause
+	(*History)(nil),            // 2: korvel.sim.History
+	(*ClockBounds)(nil),        // 3: korvel.sim.ClockBounds
+	(*Placement)(nil),          // 4: korvel.sim.Placement
+	(*Interval)(nil),           // 5: korvel.sim.Interval
+	(*Device)(nil),             // 6: korvel.sim.Device
+	(*Attempt)(nil),            // 7: korvel.sim.Attempt
+	(*Observation)(nil),        // 8: korvel.sim.Observation
+	(*Span)(nil),               // 9: korvel.sim.Span
+	(*Stream)(nil),             // 10: korvel.sim.Stream
+	(*GroupLog)(nil),           // 11: korvel.sim.GroupLog
+	(*Record)(nil),             // 12: korvel.sim.Record
+	(*LeafChange)(nil),         // 13: korvel.sim.LeafChange
+	(*Generations)(nil),        // 14: korvel.sim.Generations
+	(*Push)(nil),               // 15: korvel.sim.Push
+	(*Revocation)(nil),         // 16: korvel.sim.Revocation
+	(*PendingList)(nil),        // 17: korvel.sim.PendingList
+	(*Progress)(nil),           // 18: korvel.sim.Progress
+	(*Exposure)(nil),           // 19: korvel.sim.Exposure
+	(*Fault)(nil),              // 20: korvel.sim.Fault
+	(*Histogram)(nil),          // 21: korvel.sim.Histogram
+	(*Second)(nil),             // 22: korvel.sim.Second
+	(*Summary)(nil),            // 23: korvel.sim.Summary
+	nil,                        // 24: korvel.sim.ClockBounds.MaxOffsetsEntry
+	(*Placement_Replicas)(nil), // 25: korvel.sim.Placement.Replicas
+	nil,                        // 26: korvel.sim.Placement.ShardsEntry
+	nil,                        // 27: korvel.sim.Revocation.GroupShardsEntry
+	nil,                        // 28: korvel.sim.Histogram.CountsEntry
+	nil,                        // 29: korvel.sim.Summary.CountersEntry
+	nil,                        // 30: korvel.sim.Summary.FailuresEntry
+	nil,                        // 31: korvel.sim.Summary.RequestsEntry
+	(v1.Error_Code)(0),         // 32: korvel.v1.Error.Code
+	(v1.Record_Kind)(0),        // 33: korvel.v1.Record.Kind
 }
 var file_internal_sim_history_history_proto_depIdxs = []int32{
-	3,  // 0: korvel.sim.History.devices:type_name -> korvel.sim.Device
-	4,  // 1: korvel.sim.History.attempts:type_name -> korvel.sim.Attempt
-	5,  // 2: korvel.sim.History.observations:type_name -> korvel.sim.Observation
-	7,  // 3: korvel.sim.History.streams:type_name -> korvel.sim.Stream
-	8,  // 4: korvel.sim.History.logs:type_name -> korvel.sim.GroupLog
-	11, // 5: korvel.sim.History.generations:type_name -> korvel.sim.Generations
-	12, // 6: korvel.sim.History.pushes:type_name -> korvel.sim.Push
-	13, // 7: korvel.sim.History.revocations:type_name -> korvel.sim.Revocation
-	16, // 8: korvel.sim.History.faults:type_name -> korvel.sim.Fault
-	19, // 9: korvel.sim.History.summaries:type_name -> korvel.sim.Summary
-	0,  // 10: korvel.sim.Attempt.operation:type_name -> korvel.sim.Attempt.Operation
-	24, // 11: korvel.sim.Attempt.code:type_name -> korvel.v1.Error.Code
-	25, // 12: korvel.sim.Observation.kind:type_name -> korvel.v1.Record.Kind
-	6,  // 13: korvel.sim.Stream.runs:type_name -> korvel.sim.Span
-	6,  // 14: korvel.sim.Stream.gaps:type_name -> korvel.sim.Span
-	9,  // 15: korvel.sim.GroupLog.records:type_name -> korvel.sim.Record
-	10, // 16: korvel.sim.GroupLog.leaves:type_name -> korvel.sim.LeafChange
-	25, // 17: korvel.sim.Record.kind:type_name -> korvel.v1.Record.Kind
-	2,  // 18: korvel.sim.Revocation.sibling_uptimes:type_name -> korvel.sim.Interval
-	14, // 19: korvel.sim.Revocation.progress:type_name -> korvel.sim.Progress
-	15, // 20: korvel.sim.Revocation.exposures:type_name -> korvel.sim.Exposure
-	2,  // 21: korvel.sim.Fault.interval:type_name -> korvel.sim.Interval
-	20, // 22: korvel.sim.Histogram.counts:type_name -> korvel.sim.Histogram.CountsEntry
-	17, // 23: korvel.sim.Second.acknowledgements:type_name -> korvel.sim.Histogram
-	17, // 24: korvel.sim.Second.deliveries:type_name -> korvel.sim.Histogram
-	2,  // 25: korvel.sim.Summary.measured:type_name -> korvel.sim.Interval
-	21, // 26: korvel.sim.Summary.counters:type_name -> korvel.sim.Summary.CountersEntry
-	22, // 27: korvel.sim.Summary.failures:type_name -> korvel.sim.Summary.FailuresEntry
-	18, // 28: korvel.sim.Summary.seconds:type_name -> korvel.sim.Second
-	17, // 29: korvel.sim.Summary.schedule_lag:type_name -> korvel.sim.Histogram
-	18, // 30: korvel.sim.Summary.probe_seconds:type_name -> korvel.sim.Second
-	23, // 31: korvel.sim.Summary.requests:type_name -> korvel.sim.Summary.RequestsEntry
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	6,  // 0: korvel.sim.History.devices:type_name -> korvel.sim.Device
+	7,  // 1: korvel.sim.History.attempts:type_name -> korvel.sim.Attempt
+	8,  // 2: korvel.sim.History.observations:type_name -> korvel.sim.Observation
+	10, // 3: korvel.sim.History.streams:type_name -> korvel.sim.Stream
+	11, // 4: korvel.sim.History.logs:type_name -> korvel.sim.GroupLog
+	14, // 5: korvel.sim.History.generations:type_name -> korvel.sim.Generations
+	15, // 6: korvel.sim.History.pushes:type_name -> korvel.sim.Push
+	16, // 7: korvel.sim.History.revocations:type_name -> korvel.sim.Revocation
+	20, // 8: korvel.sim.History.faults:type_name -> korvel.sim.Fault
+	23, // 9: korvel.sim.History.summaries:type_name -> korvel.sim.Summary
+	4,  // 10: korvel.sim.History.placements:type_name -> korvel.sim.Placement
+	3,  // 11: korvel.sim.History.clock_bounds:type_name -> korvel.sim.ClockBounds
+	24, // 12: korvel.sim.ClockBounds.max_offsets:type_name -> korvel.sim.ClockBounds.MaxOffsetsEntry
+	26, // 13: korvel.sim.Placement.shards:type_name -> korvel.sim.Placement.ShardsEntry
+	0,  // 14: korvel.sim.Attempt.operation:type_name -> korvel.sim.Attempt.Operation
+	32, // 15: korvel.sim.Attempt.code:type_name -> korvel.v1.Error.Code
+	33, // 16: korvel.sim.Observation.kind:type_name -> korvel.v1.Record.Kind
+	9,  // 17: korvel.sim.Stream.runs:type_name -> korvel.sim.Span
+	9,  // 18: korvel.sim.Stream.gaps:type_name -> korvel.sim.Span
+	12, // 19: korvel.sim.GroupLog.records:type_name -> korvel.sim.Record
+	13, // 20: korvel.sim.GroupLog.leaves:type_name -> korvel.sim.LeafChange
+	33, // 21: korvel.sim.Record.kind:type_name -> korvel.v1.Record.Kind
+	1,  // 22: korvel.sim.LeafChange.cause:type_name -> korvel.sim.LeafChange.Cause
+	5,  // 23: korvel.sim.Revocation.sibling_uptimes:type_name -> korvel.sim.Interval
+	18, // 24: korvel.sim.Revocation.progress:type_name -> korvel.sim.Progress
+	19, // 25: korvel.sim.Revocation.exposures:type_name -> korvel.sim.Exposure
+	17, // 26: korvel.sim.Revocation.pending_lists:type_name -> korvel.sim.PendingList
+	27, // 27: korvel.sim.Revocation.group_shards:type_name -> korvel.sim.Revocation.GroupShardsEntry
+	16, // 28: korvel.sim.Revocation.follow_up:type_name -> korvel.sim.Revocation
+	5,  // 29: korvel.sim.Fault.interval:type_name -> korvel.sim.Interval
+	28, // 30: korvel.sim.Histogram.counts:type_name -> korvel.sim.Histogram.CountsEntry
+	21, // 31: korvel.sim.Second.acknowledgements:type_name -> korvel.sim.Histogram
+	21, // 32: korvel.sim.Second.deliveries:type_name -> korvel.sim.Histogram
+	5,  // 33: korvel.sim.Summary.measured:type_name -> korvel.sim.Interval
+	29, // 34: korvel.sim.Summary.counters:type_name -> korvel.sim.Summary.CountersEntry
+	30, // 35: korvel.sim.Summary.failures:type_name -> korvel.sim.Summary.FailuresEntry
+	22, // 36: korvel.sim.Summary.seconds:type_name -> korvel.sim.Second
+	21, // 37: korvel.sim.Summary.schedule_lag:type_name -> korvel.sim.Histogram
+	22, // 38: korvel.sim.Summary.probe_seconds:type_name -> korvel.sim.Second
+	31, // 39: korvel.sim.Summary.requests:type_name -> korvel.sim.Summary.RequestsEntry
+	25, // 40: korvel.sim.Placement.ShardsEntry.value:type_name -> korvel.sim.Placement.Replicas
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_sim_history_history_proto_init() }
@@ -1987,8 +2424,8 @@ func file_internal_sim_history_history_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sim_history_history_proto_rawDesc), len(file_internal_sim_history_history_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   23,
+			NumEnums:      2,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

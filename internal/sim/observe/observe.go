@@ -72,20 +72,23 @@ func BuildMessageView(group deviceengine.GroupID, sequence uint64, sender string
 	}
 }
 
-// AttachSink sets the callbacks of config so that the device's events reach sink.
+// RecordEvent passes to sink an event that the application has received.
+func RecordEvent(sink Sink, e deviceengine.Event) {
+	event := Event{Kind: e.Kind, Group: GetGroupKey(e.Group[:]), Sequence: e.Sequence, LastSequence: e.LastSequence}
+	switch e.Kind {
+	case deviceengine.EventMalformedCommit:
+		event.Sender = e.Sender
+	case deviceengine.EventMessage:
+		sink.RecordView(BuildMessageView(e.Group, e.Sequence, e.Sender, e.Plaintext))
+		event.ScheduledTime = ParseScheduledTime(e.Plaintext)
+	}
+	sink.RecordEvent(event)
+}
+
+// AttachSink sets config so that the device's protocol steps reach sink. The caller passes the device's
+// events to RecordEvent.
 func AttachSink(config *deviceengine.Config, sink Sink) {
 	config.DeliverOwnMessages = true
-	config.HandleEvent = func(e deviceengine.Event) {
-		event := Event{Kind: e.Kind, Group: GetGroupKey(e.Group[:]), Sequence: e.Sequence, LastSequence: e.LastSequence}
-		switch e.Kind {
-		case deviceengine.EventMalformedCommit:
-			event.Sender = e.Sender
-		case deviceengine.EventMessage:
-			sink.RecordView(BuildMessageView(e.Group, e.Sequence, e.Sender, e.Plaintext))
-			event.ScheduledTime = ParseScheduledTime(e.Plaintext)
-		}
-		sink.RecordEvent(event)
-	}
 	config.Observe = func(o deviceengine.Observation) {
 		switch o.Kind {
 		case deviceengine.ObservedCommit:

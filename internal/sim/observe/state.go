@@ -21,6 +21,24 @@ func ListGroupStates(d *deviceengine.Device) (states []GroupState) {
 	return states
 }
 
+// Cursors holds, by group, the last sequence that a device has applied.
+type Cursors map[deviceengine.GroupID]uint64
+
+// ReadCursors returns the cursors of groups, or of all groups if that is empty. It omits a group that d
+// has left or cannot follow.
+func ReadCursors(d *deviceengine.Device, groups []deviceengine.GroupID) Cursors {
+	if len(groups) == 0 {
+		groups = d.ListGroups()
+	}
+	cursors := Cursors{}
+	for _, id := range groups {
+		if state, err := d.GetGroup(id); err == nil && !state.NeedsResync {
+			cursors[id] = state.Sequence
+		}
+	}
+	return cursors
+}
+
 // NeedsResync reports whether d has postponed a resync of group.
 func NeedsResync(d *deviceengine.Device, group deviceengine.GroupID) bool {
 	state, err := d.GetGroup(group)

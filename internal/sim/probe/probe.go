@@ -5,13 +5,17 @@ package probe
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"fmt"
+	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/profile"
@@ -30,6 +34,8 @@ const (
 // Config describes the probe's traffic.
 type Config struct {
 	Profile profile.Profile
+	// Directory receives the devices' stores.
+	Directory string
 	// GroupCount is the number of two-member groups, each of which carries one message a second.
 	GroupCount int
 	Duration   time.Duration
@@ -42,7 +48,7 @@ type Result struct {
 	FailureCount int64
 }
 
-// prober has one device for each user, each with its own connection.
+// prober has one device for each user, each with its own connection and store.
 type prober struct {
 	Config
 	devices []*deviceengine.Device
@@ -72,19 +78,36 @@ func newProber(ctx context.Context, config Config) (*prober, error) {
 		Config: config, seconds: history.NewSeconds(config.Duration),
 		devices: make([]*deviceengine.Device, max(config.GroupCount/groupsPerUser, 2)), groups: make([]deviceengine.GroupID, config.GroupCount),
 	}
-	err = runParallel(len(p.devices), func(index int) (err error) {
-		user := "probe-" + rand.Text()
-		p.devices[index], err = deviceengine.Enrol(ctx, deviceengine.Config{
-			User: user, Name: "probe", SignIn: sibling.BuildSignIn(config.Profile, user), HandleEvent: p.handleEvent,
-			Client:          transport.Dial(transport.Config{Addresses: config.Profile.Addresses, TLS: tlsConfig}),
-			KeyPackageCount: groupsPerUser, SelfUpdateInterval: -1,
-		})
-		return err
-	})
+	err = runParallel(len(p.devices), func(index int) error { return p.startDevice(ctx, index, tlsConfig) })
 	if err != nil {
 		return nil, fmt.Errorf("enrol a user: %w", err)
 	}
 	return p, runParallel(len(p.groups), func(index int) error { return p.createGroup(ctx, index) })
+}
+
+// startDevice enrols a user and reads its inbox until the process ends.
+func (p *prober) startDevice(ctx context.Context, index int, tlsConfig *tls.Config) error {
+	user, storeKey := "probe-"+rand.Text(), make([]byte, store.KeyBytes)
+	rand.Read(storeKey)
+	deviceStore, err := store.OpenSQLite(filepath.Join(p.Directory, user+".db"), storeKey)
+	if err != nil {
+		return err
+	}
+	p.devices[index], err = deviceengine.Enrol(ctx, deviceengine.Config{
+		User: user, Name: "probe", SignIn: sibling.BuildSignIn(p.Profile, user), Store: deviceStore,
+		Client:          transport.Dial(transport.Config{Addresses: p.Profile.Addresses, TLS: tlsConfig}),
+		KeyPackageCount: groupsPerUser, SelfUpdateInterval: -1,
+	})
+	if err != nil {
+		return err
+	}
+	go func() {
+		// After an error, this device's messages count as failed.
+		if err := observe.ConsumeInbox(ctx, p.devices[index], p.handleEvent); err != nil {
+			slog.Error("reading the probe's inbox failed", "user", user, "error", err)
+		}
+	}()
+	return nil
 }
 
 func (p *prober) createGroup(ctx context.Context, index int) (err error) {

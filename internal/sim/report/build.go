@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,7 +33,9 @@ func Build(h *history.History, result *check.Result) *Report {
 		r.Revocations = append(r.Revocations, buildRevocation(revocation, result.Revocations[index]))
 		r.Revocations[index].ReportedSeconds = convertToSeconds(revocation.Reported)
 	}
-	slices.SortFunc(r.Revocations, func(a, b Revocation) int { return a.User - b.User })
+	slices.SortFunc(r.Revocations, func(a, b Revocation) int {
+		return cmp.Or(a.User-b.User, a.RevocationCount-b.RevocationCount)
+	})
 	for _, f := range h.Faults {
 		r.Faults = append(r.Faults, Fault{
 			Kind: f.Kind, Target: f.Target, Nodes: f.Nodes,
@@ -92,9 +95,11 @@ func buildRevocation(revocation *history.Revocation, result check.RevocationResu
 		return new(float64(time-revocation.Reported) / 1e3)
 	}
 	r := Revocation{
-		Block: int(revocation.Block), User: int(revocation.User),
+		Block: int(revocation.Block), User: int(revocation.User), RevocationCount: int(revocation.PreviousCount) + 1,
 		GroupCount: result.GroupCount, VerifiedGroupCount: result.VerifiedGroupCount, MaxAttemptCount: result.MaxAttemptCount,
-		AcknowledgedMs: convertToMs(revocation.Acknowledged), DoneMs: convertToMs(revocation.Done),
+		EvictedGroupCount: result.EvictedGroupCount, DelegatedGroupCount: result.DelegatedGroupCount,
+		ExposedMessageCount: result.ExposedMessageCount, AcknowledgedMs: convertToMs(revocation.Acknowledged),
+		SealedMs: convertToMs(revocation.Sealed), DoneMs: convertToMs(revocation.Done),
 	}
 	for _, p := range revocation.Progress {
 		r.Progress = append(r.Progress, Progress{float64(p.Time-revocation.Reported) / 1e3, int(p.FinishedCount), int(p.PendingCount)})

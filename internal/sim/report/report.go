@@ -52,15 +52,20 @@ type Population struct {
 
 // Revocation is the result for one stolen device. Times in milliseconds run from the report.
 type Revocation struct {
-	Block              int        `json:"block"`
-	User               int        `json:"user"`
-	ReportedSeconds    float64    `json:"reported_seconds"`
-	GroupCount         int        `json:"groups"`
-	VerifiedGroupCount int        `json:"verified_groups"`
-	AcknowledgedMs     *float64   `json:"acknowledged_ms"`
-	DoneMs             *float64   `json:"done_ms"`
-	MaxAttemptCount    int        `json:"max_attempts"`
-	Progress           []Progress `json:"progress"`
+	Block               int        `json:"block"`
+	User                int        `json:"user"`
+	RevocationCount     int        `json:"revocation_count"`
+	ReportedSeconds     float64    `json:"reported_seconds"`
+	GroupCount          int        `json:"groups"`
+	VerifiedGroupCount  int        `json:"verified_groups"`
+	EvictedGroupCount   int        `json:"evicted_groups"`
+	DelegatedGroupCount int        `json:"delegated_groups"`
+	ExposedMessageCount int        `json:"exposed_messages"`
+	AcknowledgedMs      *float64   `json:"acknowledged_ms"`
+	SealedMs            *float64   `json:"sealed_ms"`
+	DoneMs              *float64   `json:"done_ms"`
+	MaxAttemptCount     int        `json:"max_attempts"`
+	Progress            []Progress `json:"progress"`
 }
 
 // Progress is one status that a client heard.

@@ -53,19 +53,30 @@ func (s *LatencySummary) writeLines(output io.Writer, source string) {
 }
 
 func writeBlock(output io.Writer, revocations []Revocation) {
-	var acknowledged, done []float64
-	var groupCount, verifiedCount, maxAttemptCount int
+	var acknowledged, sealed, done []float64
+	var total Revocation
 	for _, r := range revocations {
-		groupCount, verifiedCount, maxAttemptCount = groupCount+r.GroupCount, verifiedCount+r.VerifiedGroupCount, max(maxAttemptCount, r.MaxAttemptCount)
-		if r.AcknowledgedMs != nil {
-			acknowledged = append(acknowledged, *r.AcknowledgedMs)
-		}
-		if r.DoneMs != nil {
-			done = append(done, *r.DoneMs)
-		}
+		total.GroupCount += r.GroupCount
+		total.VerifiedGroupCount += r.VerifiedGroupCount
+		total.EvictedGroupCount += r.EvictedGroupCount
+		total.DelegatedGroupCount += r.DelegatedGroupCount
+		total.ExposedMessageCount += r.ExposedMessageCount
+		total.MaxAttemptCount = max(total.MaxAttemptCount, r.MaxAttemptCount)
+		acknowledged, sealed = appendIfSet(acknowledged, r.AcknowledgedMs), appendIfSet(sealed, r.SealedMs)
+		done = appendIfSet(done, r.DoneMs)
 	}
-	fmt.Fprintf(output, "block %d: %d of %d done, median/max: acknowledged %s, done %s; %d of %d groups verified, at most %d attempts\n",
-		revocations[0].Block, len(done), len(revocations), formatMedianAndMax(acknowledged), formatMedianAndMax(done), verifiedCount, groupCount, maxAttemptCount)
+	fmt.Fprintf(output, "block %d: %d of %d done, median/max: acknowledged %s, sealed %s, done %s; ", revocations[0].Block,
+		len(done), len(revocations), formatMedianAndMax(acknowledged), formatMedianAndMax(sealed), formatMedianAndMax(done))
+	fmt.Fprintf(output, "%d of %d groups verified, %d evicted, %d delegated, at most %d attempts, %d exposed messages\n",
+		total.VerifiedGroupCount, total.GroupCount, total.EvictedGroupCount, total.DelegatedGroupCount,
+		total.MaxAttemptCount, total.ExposedMessageCount)
+}
+
+func appendIfSet(values []float64, value *float64) []float64 {
+	if value == nil {
+		return values
+	}
+	return append(values, *value)
 }
 
 func formatMedianAndMax(milliseconds []float64) string {

@@ -71,25 +71,33 @@ func callAsAdministrator[T any](ctx context.Context, a *administrator, call admi
 	}
 }
 
-func (r *revocation) fetchStatus(ctx context.Context, a *administrator, listPending bool) (*korvelv1.RevocationStatus, error) {
+func computePollInterval(reported time.Time) time.Duration {
+	return min(max(time.Since(reported)/10, minPollInterval), maxPollInterval)
+}
+
+func (r *revocation) newAdministrator() *administrator {
+	return &administrator{worker: r.worker, nodeIndex: r.User}
+}
+
+func (t *theft) fetchStatus(ctx context.Context, a *administrator, listPending bool) (*korvelv1.RevocationStatus, error) {
 	return callAsAdministrator(ctx, a, func(ctx context.Context, client korvelv1.AdminClient) (*korvelv1.RevocationStatus, error) {
-		return client.GetRevocation(ctx, &korvelv1.GetDeviceRevocationRequest{User: r.stolen.User(), DeviceKey: r.stolen.id[:], ListPending: listPending})
+		return client.GetRevocation(ctx, &korvelv1.GetDeviceRevocationRequest{User: t.getUserName(), DeviceKey: t.device.id[:], ListPending: listPending})
 	})
 }
 
 // reportAsAdministrator revokes the stolen device, and polls the status until ctx ends.
-func (r *revocation) reportAsAdministrator(ctx context.Context) error {
-	a, start := &administrator{worker: r.worker, nodeIndex: r.User}, time.Now()
+func (t *theft) reportAsAdministrator(ctx context.Context) error {
+	a, start := t.newAdministrator(), time.Now()
 	defer a.close()
 	result, err := callAsAdministrator(ctx, a, func(ctx context.Context, client korvelv1.AdminClient) (*korvelv1.RevocationStatus, error) {
-		return client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: r.stolen.User(), DeviceKey: r.stolen.id[:]})
+		return client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: t.getUserName(), DeviceKey: t.device.id[:]})
 	})
 	for err == nil {
-		r.handleStatus(history.GetTime(), result)
-		sleepFor(ctx, min(max(time.Since(start)/10, minPollInterval), maxPollInterval))
-		result, err = r.fetchStatus(ctx, a, false)
+		t.handleStatus(history.GetTime(), result)
+		sleepFor(ctx, computePollInterval(start))
+		result, err = t.fetchStatus(ctx, a, false)
 	}
-	if ctx.Err() != nil && isClosed(r.acknowledged) {
+	if ctx.Err() != nil && isClosed(t.acknowledged) {
 		return nil
 	}
 	return fmt.Errorf("no acknowledged status: %w", err)

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/sibling"
 )
 
@@ -25,20 +27,25 @@ type barrier struct {
 	group  deviceengine.GroupID
 	// round is the number of barriers that this worker has passed.
 	round int
+	// measuredRound is the index of the barrier that precedes the measured phase.
+	measuredRound int
 	// changed signals an event of the group.
 	changed chan struct{}
 
 	mutex sync.Mutex
 	// arrivalTimes holds Unix nanoseconds by worker and round.
 	arrivalTimes map[int][]int64
+	// maxClockOffsets holds, likewise, the history time of a message's receipt minus that of its sending.
+	maxClockOffsets map[int][]int64
 }
 
 func (b *barrier) handleEvent(event deviceengine.Event) {
 	var sender int
-	var arrivalTime int64
-	if _, err := fmt.Sscan(string(event.Plaintext), &sender, &arrivalTime); err == nil {
+	var arrivalTime, historyTime int64
+	if _, err := fmt.Sscan(string(event.Plaintext), &sender, &arrivalTime, &historyTime); err == nil {
 		b.mutex.Lock()
 		b.arrivalTimes[sender] = append(b.arrivalTimes[sender], arrivalTime)
+		b.maxClockOffsets[sender] = append(b.maxClockOffsets[sender], history.GetTime()-historyTime)
 		b.mutex.Unlock()
 	}
 	select {
@@ -81,7 +88,10 @@ func (w *worker) joinBarrier(ctx context.Context) (err error) {
 	if w.Workers.Count == 1 {
 		return nil
 	}
-	b := &barrier{group: w.buildGroupID(barrierGroup + w.getBarrierIndex()), changed: make(chan struct{}, 1), arrivalTimes: map[int][]int64{}}
+	b := &barrier{
+		group: w.buildGroupID(barrierGroup + w.getBarrierIndex()), changed: make(chan struct{}, 1),
+		arrivalTimes: map[int][]int64{}, maxClockOffsets: map[int][]int64{},
+	}
 	name := w.formatWorkerName(w.WorkerIndex)
 	config := deviceengine.Config{
 		User: name, Name: "barrier", Client: w.dialClients(1, false)[0], SignIn: sibling.BuildSignIn(w.profile, name),
@@ -130,7 +140,7 @@ func (w *worker) passBarrier(ctx context.Context, workers []int) (time.Time, err
 	if b == nil {
 		return time.Now(), nil
 	}
-	if _, err := b.device.Send(ctx, b.group, fmt.Append(nil, w.WorkerIndex, time.Now().UnixNano())); err != nil {
+	if _, err := b.device.Send(ctx, b.group, fmt.Append(nil, w.WorkerIndex, time.Now().UnixNano(), history.GetTime())); err != nil {
 		return time.Time{}, err
 	}
 	for ticks := time.Tick(2 * progressInterval); ; {
@@ -161,7 +171,27 @@ func (w *worker) waitForAllWorkers(ctx context.Context) (lastArrival time.Time, 
 	for index := range workers {
 		workers[index] = index
 	}
+	if w.barrier != nil {
+		w.barrier.measuredRound = w.barrier.round
+	}
 	return w.passBarrier(ctx, workers)
+}
+
+// recordClockBounds takes, for each peer, the looser of the bounds from before and after the measured
+// phase, which covers a steady drift.
+func (w *worker) recordClockBounds() {
+	b := w.barrier
+	if b == nil {
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	bounds := &history.ClockBounds{Worker: uint32(w.WorkerIndex), MaxOffsets: map[uint32]int64{}}
+	for _, peer := range w.peerWorkers {
+		offsets := b.maxClockOffsets[peer]
+		bounds.MaxOffsets[uint32(peer)] = max(offsets[b.measuredRound], slices.Min(offsets[b.measuredRound+1:]))
+	}
+	w.recorder.Record(&history.History{ClockBounds: []*history.ClockBounds{bounds}})
 }
 
 func (b *barrier) close() {

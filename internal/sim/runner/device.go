@@ -75,6 +75,8 @@ type simulatedDevice struct {
 	index, user int
 	// isOnline marks a background device that is connected in the measured phase.
 	isOnline, isStolen bool
+	// isReturning marks an offline device that connects and is checked after the measured phase.
+	isReturning bool
 	// connectionMutex is read-locked by operations, so that a reconnect does not abort them.
 	connectionMutex sync.RWMutex
 	commitCount     atomic.Int64
@@ -99,6 +101,7 @@ func (d *simulatedDevice) buildConfig() deviceengine.Config {
 		User: user, Name: fmt.Sprintf("device%d", d.index), Client: w.setupClients[d.index%len(w.setupClients)],
 		SignIn: sibling.BuildSignIn(w.profile, user), Shared: w.shared, Logger: w.logger.With("device", d.index),
 		KeyPackageCount: -1, SelfUpdateInterval: -1,
+		HandleEvent: func(event deviceengine.Event) { observe.RecordEvent(d, event) },
 	}
 	observe.AttachSink(&config, d)
 	return config

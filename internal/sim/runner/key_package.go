@@ -15,7 +15,11 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-const claimIDBytes = 16
+const (
+	claimIDBytes = 16
+	// renewalLeadTime is how long before a later report its stale adds claim KeyPackages again.
+	renewalLeadTime = 500 * time.Millisecond
+)
 
 // staleAdd is an invitation of the revoked user, with a KeyPackage claimed before the report, into
 // a group that adder created for it.
@@ -27,52 +31,65 @@ type staleAdd struct {
 }
 
 // prepareStaleAdds claims the KeyPackages. Every fourth add uses the last-resort package.
-func (r *revocation) prepareStaleAdds(ctx context.Context) error {
-	if r.StaleKeyPackageAdds == 0 {
+func (t *theft) prepareStaleAdds(ctx context.Context) error {
+	if t.StaleKeyPackageAdds == 0 {
 		return nil
 	}
-	adders, random := r.worker.listOnlineDevices(), r.worker.plan.NewRandom("stale adds", r.User)
+	adders, random := t.worker.listOnlineDevices(), t.worker.plan.NewRandom("stale adds", t.User)
 	if len(adders) == 0 {
-		adders = append(adders, r.worker.getLastUserDevice())
+		adders = append(adders, t.worker.getLastUserDevice())
 		adders[0].Connect()
 	}
 	// The window ends at about twice the time to the acknowledgement.
-	window := 2*r.SiblingRoundTrip.Duration + 20*time.Millisecond
-	for index := range r.StaleKeyPackageAdds {
+	window := 2*t.SiblingRoundTrip.Duration + 20*time.Millisecond
+	for index := range t.StaleKeyPackageAdds {
 		add := staleAdd{
-			adder: adders[random.IntN(len(adders))], group: firstStaleAddGroup + r.User<<16 + index,
-			keyPackage: r.worker.keyPackages[r.User], delay: time.Duration(random.Float64() * random.Float64() * float64(window)),
+			adder: adders[random.IntN(len(adders))], group: firstStaleAddGroup + t.device.index<<16 + index,
+			keyPackage: t.worker.keyPackages[t.User], delay: time.Duration(random.Float64() * random.Float64() * float64(window)),
 		}
-		err := add.adder.CreateGroupWithID(ctx, r.worker.buildGroupID(add.group))
+		err := add.adder.CreateGroupWithID(ctx, t.worker.buildGroupID(add.group))
 		if err == nil && index%4 != 3 {
-			if err = r.stolen.UploadKeyPackages(ctx, 1); err == nil {
-				add.keyPackage, err = add.adder.ClaimKeyPackage(ctx, r.stolen.User())
+			if err = t.firstDevice.UploadKeyPackages(ctx, 1); err == nil {
+				add.keyPackage, err = add.adder.ClaimKeyPackage(ctx, t.getUserName())
 			}
 		}
 		if err != nil {
-			return fmt.Errorf("stale add %d of user %d: %w", index, r.User, err)
+			return fmt.Errorf("stale add %d of user %d: %w", index, t.User, err)
 		}
-		r.staleAdds = append(r.staleAdds, add)
+		t.staleAdds = append(t.staleAdds, add)
 	}
 	return nil
 }
 
+// renewStaleAdds replaces the KeyPackages that an earlier revocation has voided, as far as the siblings
+// have uploaded new ones by reportTime.
+func (t *theft) renewStaleAdds(ctx context.Context, reportTime time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, reportTime)
+	defer cancel()
+	sleepUntil(ctx, reportTime.Add(-renewalLeadTime))
+	for index, add := range t.staleAdds {
+		if keyPackage, err := add.adder.ClaimKeyPackage(ctx, t.getUserName()); err == nil {
+			t.staleAdds[index].keyPackage = keyPackage
+		}
+	}
+}
+
 // runStaleAdd starts at the report. Adds with an even index race the revocation; the others follow
 // the acknowledgement, unless pending ends first. The checker judges an add that is accepted.
-func (r *revocation) runStaleAdd(ctx, pending context.Context, index int) {
-	add := r.staleAdds[index]
+func (t *theft) runStaleAdd(ctx, pending context.Context, index int) {
+	add := t.staleAdds[index]
 	if index%2 == 0 {
 		sleepFor(ctx, add.delay)
 	} else {
-		r.waitForAcknowledgement(pending)
+		t.waitForAcknowledgement(pending)
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.worker.Workload.Duration.Duration+operationTimeout)
+	ctx, cancel := context.WithTimeout(ctx, t.worker.Workload.Duration.Duration+operationTimeout)
 	defer cancel()
 	add.adder.connectionMutex.RLock()
 	defer add.adder.connectionMutex.RUnlock()
-	_, err := add.adder.Commit(ctx, r.worker.buildGroupID(add.group), deviceengine.Change{Add: []*deviceengine.KeyPackage{add.keyPackage}})
+	_, err := add.adder.Commit(ctx, t.worker.buildGroupID(add.group), deviceengine.Change{Add: []*deviceengine.KeyPackage{add.keyPackage}})
 	if !errors.Is(err, deviceengine.ErrKeyPackageRejected) {
-		r.reportError("stale add", err)
+		t.reportError("stale add", err)
 	}
 }
 
@@ -82,18 +99,18 @@ func (w *worker) getLastUserDevice() *simulatedDevice {
 }
 
 // probeClaim claims a KeyPackage of the revoked user through node, and records its credential.
-func (r *revocation) probeClaim(ctx context.Context, node int) {
-	claimant := r.worker.getLastUserDevice()
-	session := r.worker.nodeClients[node].OpenSession(claimant.User(), claimant.PrivateKey(), transport.Handler{})
+func (t *theft) probeClaim(ctx context.Context, node int) {
+	claimant := t.worker.getLastUserDevice()
+	session := t.worker.nodeClients[node].OpenSession(claimant.User(), claimant.PrivateKey(), transport.Handler{})
 	defer session.Close()
-	claim := &korvelv1.ClaimKeyPackageRequest{User: r.stolen.User(), ClaimId: make([]byte, claimIDBytes)}
+	claim := &korvelv1.ClaimKeyPackageRequest{User: t.getUserName(), ClaimId: make([]byte, claimIDBytes)}
 	rand.Read(claim.ClaimId)
-	attempt := &history.Attempt{Operation: history.Attempt_CLAIM, User: uint32(r.User), Start: history.GetTime()}
+	attempt := &history.Attempt{Operation: history.Attempt_CLAIM, User: uint32(t.User), Start: history.GetTime()}
 	response, err := callOnce(ctx, session, &korvelv1.Request{Body: &korvelv1.Request_ClaimKeyPackage{ClaimKeyPackage: claim}})
 	attempt.Duration = history.GetTime() - attempt.Start
 	if err != nil {
 		attempt.Code = max(korvelv1.GetErrorCode(err), korvelv1.Error_UNAVAILABLE)
-	} else if attempt.RevocationCount, err = parseRevocationCount(response.GetKeyPackage().GetKeyPackage()); r.reportError("parse claimed KeyPackage", err) {
+	} else if attempt.RevocationCount, err = parseRevocationCount(response.GetKeyPackage().GetKeyPackage()); t.reportError("parse claimed KeyPackage", err) {
 		return
 	}
 	claimant.RecordAttempt(attempt)

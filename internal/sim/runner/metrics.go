@@ -95,6 +95,9 @@ func (m *metrics) addOperation(operation plan.Operation, lag, latency time.Durat
 		m.summary.Counters[report.CounterSuperseded]++
 	case err != nil:
 		m.summary.Failures[m.plan.DescribeOperation(operation)+": "+describeCause(err)]++
+		if operation.Kind != plan.OperationReconnect {
+			m.summary.Seconds[operation.At/time.Second].Acknowledgements.Add(max(latency, operationTimeout))
+		}
 	case operation.Kind != plan.OperationReconnect:
 		m.summary.Seconds[operation.At/time.Second].Acknowledgements.Add(latency)
 		if operation.At+latency > m.duration {

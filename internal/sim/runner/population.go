@@ -94,6 +94,7 @@ func (w *worker) allocateDevices() {
 		}
 		w.organizations = append(w.organizations, w.plan.GetOrganization(index))
 	}
+	w.selectReturningDevices()
 	w.organizations = slices.Compact(w.organizations)
 	w.peerWorkers = w.plan.ListWorkers(assignment, w.organizations)
 }
@@ -121,7 +122,7 @@ func (w *worker) countPopulation() {
 }
 
 // enrolUser enrols the first device and, for an ordinary user, links the others. Of the offline
-// devices, only the first is kept: it acts when a group has no online member.
+// devices, only the returning ones and the first are kept: that acts when a group has no online member.
 func (w *worker) enrolUser(ctx context.Context, user int) error {
 	first := w.getFirstDevice(user)
 	var enrolled *deviceengine.Device
@@ -139,7 +140,9 @@ func (w *worker) enrolUser(ctx context.Context, user int) error {
 		if err := w.retryCall(ctx, func() error { return d.linkDevice(ctx, first, d.buildConfig()) }); err != nil {
 			return err
 		}
-		if !d.isOnline {
+		if d.isReturning {
+			d.Disconnect()
+		} else if !d.isOnline {
 			d.Close()
 			d.Device = nil
 		}

@@ -18,7 +18,8 @@ const (
 func (w *worker) startLatencyProbe(ctx context.Context) (err error) {
 	if w.WorkerIndex == w.Workers.Count-1 {
 		rate := min(max(int(w.Workload.Traffic.MessagesPerSecond/probeRateDivisor), minProbeRate), maxProbeRate)
-		w.latencyProbe, err = probe.Start(ctx, probe.Config{Profile: w.profile, GroupCount: rate, Duration: w.Workload.Duration.Duration}, w.logFile)
+		config := probe.Config{Profile: w.profile, Directory: w.Directory, GroupCount: rate, Duration: w.Workload.Duration.Duration}
+		w.latencyProbe, err = probe.Start(ctx, config, w.logFile)
 	}
 	return err
 }

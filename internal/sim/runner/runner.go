@@ -23,6 +23,7 @@ import (
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/profile"
 	"korvel.example/korvel/internal/resourceusage"
+	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/probe"
@@ -70,9 +71,11 @@ type worker struct {
 	logFile   *os.File
 	logger    *slog.Logger
 
-	cluster   *localcluster.Cluster // nil with an external cluster
-	profile   profile.Profile
-	tlsConfig *tls.Config
+	cluster *localcluster.Cluster // nil with an external cluster
+	// shardLayout is nil unless faults are injected.
+	shardLayout *shard.Layout
+	profile     profile.Profile
+	tlsConfig   *tls.Config
 	// nodeClients[i] stays on node i. The others fail over.
 	setupClients, nodeClients, sharedClients []*transport.Client
 	receivedBytes                            atomic.Int64
@@ -191,6 +194,7 @@ func (w *worker) runMeasuredPhase(ctx context.Context) error {
 		tasks.Go(func() { w.runTraffic(ctx, organization, start) })
 	}
 	tasks.Go(func() { w.runLatencyProbe(start) })
+	tasks.Go(func() { w.recordPlacements(measured) })
 	tasks.Go(func() { w.measureUsage(measured, start) })
 	tasks.Go(func() {
 		w.runFaults(measured, start)
@@ -214,9 +218,7 @@ func (w *worker) saveMeasurements(context.Context) error {
 	recorder, err := history.NewRecorder(w.MeasurementsPath)
 	if err == nil {
 		for _, r := range w.revocations {
-			r.mutex.Lock()
-			recorder.Record(&history.History{Revocations: []*history.Revocation{r.record.CloneVT()}})
-			r.mutex.Unlock()
+			r.recordThefts(recorder)
 		}
 		w.recordSummary(recorder)
 		err = recorder.Close()

@@ -51,17 +51,35 @@ func (s *siblingDevice) getLiveProcess() *sibling.Process {
 	return nil
 }
 
+// linkStolenDevices links those after the first. They take no part in the refresh for an earlier
+// revocation, which would then bypass the siblings' cores and links.
+func (r *revocation) linkStolenDevices(ctx context.Context) error {
+	for _, t := range r.thefts[1:] {
+		config := t.device.buildConfig()
+		config.Hooks.DisableRefresh = true
+		if err := t.device.linkDevice(ctx, r.firstDevice, config); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (r *revocation) linkSiblings(ctx context.Context) error {
+	var stolenDevices []deviceengine.ID
+	for _, t := range r.thefts {
+		stolenDevices = append(stolenDevices, t.device.id)
+	}
 	for _, s := range r.siblings {
 		s.config = sibling.Config{
-			Profile: r.worker.profile, User: r.stolen.User(), StolenDevice: r.stolen.id,
+			Profile: r.worker.profile, User: r.getUserName(), StolenDevices: stolenDevices,
 			StorePath: filepath.Join(r.worker.Directory, fmt.Sprintf("device%d.db", s.index)), StoreKey: make([]byte, store.KeyBytes),
 			CoreCount: r.SiblingCores, RoundTrip: r.SiblingRoundTrip.Duration, MbitPerSecond: r.SiblingMbitPerSecond,
+			IsPortable: r.SiblingCryptography == workload.CryptographyPortable,
 		}
 		rand.Read(s.config.StoreKey)
 		config, err := s.openStore()
 		if err == nil {
-			err = s.linkDevice(ctx, r.stolen, config)
+			err = s.linkDevice(ctx, r.firstDevice, config)
 		}
 		if err != nil {
 			return err
@@ -96,10 +114,10 @@ func (s *siblingDevice) closeStore() (err error) {
 // prepareDevices links the siblings, which is cheaper than letting them follow the set-up of every
 // group, and lets those fall behind that the workload names.
 func (r *revocation) prepareDevices(ctx context.Context) error {
-	if err := r.worker.syncRevokedDevice(ctx, r.stolen); err != nil {
+	if err := r.worker.syncRevokedDevice(ctx, r.firstDevice); err != nil {
 		return err
 	}
-	if err := r.linkSiblings(ctx); err != nil {
+	if err := runPhases(ctx, r.linkStolenDevices, r.linkSiblings); err != nil {
 		return err
 	}
 	for _, s := range r.siblings {
@@ -114,7 +132,11 @@ func (r *revocation) prepareDevices(ctx context.Context) error {
 			}
 		}
 	}
-	return errors.Join(r.makeMissedCommits(ctx), r.prepareStaleAdds(ctx))
+	err := r.makeMissedCommits(ctx)
+	for _, t := range r.thefts {
+		err = errors.Join(err, t.prepareStaleAdds(ctx))
+	}
+	return err
 }
 
 // commitAndRestore backs up the store of s, lets s commit, and puts the backup back.
@@ -156,7 +178,7 @@ func (r *revocation) findConnectedMember(group int) *simulatedDevice {
 	if owner := r.worker.getOwner(group); owner != nil && owner.isOnline {
 		return owner
 	}
-	return r.stolen
+	return r.firstDevice
 }
 
 // startCurrentSiblings moves the online and cold siblings into their processes. A cold sibling runs
@@ -177,15 +199,20 @@ func (r *revocation) startCurrentSiblings(ctx context.Context) error {
 			return err
 		}
 	}
-	err := r.worker.syncRevokedDevice(ctx, r.stolen)
-	if err == nil {
-		r.initialSecrets, err = r.stolen.ExportSecrets()
+	for _, t := range r.thefts {
+		err := r.worker.syncRevokedDevice(ctx, t.device)
+		if err == nil {
+			t.initialSecrets, err = t.device.ExportSecrets()
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 func (r *revocation) startSibling(ctx context.Context, s *siblingDevice) error {
-	process, err := sibling.Start(ctx, s.config, r.worker.logFile, s, func(status sibling.Status) { r.handleStatus(status.Time, status.Revocation) })
+	process, err := sibling.Start(ctx, s.config, r.worker.logFile, s, r.routeStatus)
 	s.process.Store(process)
 	return err
 }
@@ -214,7 +241,9 @@ func (r *revocation) stopSibling(s *siblingDevice) {
 		r.reportError(fmt.Sprintf("process of device %d", s.index), err)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.record.SiblingUptimes = append(r.record.SiblingUptimes, uptime)
+		for _, t := range r.thefts {
+			t.record.SiblingUptimes = append(t.record.SiblingUptimes, uptime)
+		}
 	}
 }
 

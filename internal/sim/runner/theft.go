@@ -1,166 +1,174 @@
 package runner
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/history"
-	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/stolen"
+	"korvel.example/korvel/internal/sim/workload"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-const (
-	probeBytes         = 64
-	controlProbeCount  = 3
-	stolenCallTimeout  = 3 * time.Second
-	stolenGroupCount   = 64
-	firstProbeInterval = 5 * time.Millisecond
-	// lastProbeInterval makes the probes of the nodes outlast a lease.
-	lastProbeInterval = 3 * time.Second
-)
+// theft runs the report and revocation of one stolen device.
+type theft struct {
+	*revocation
+	device      *simulatedDevice
+	sessions    *stolenSessions
+	stolenState *stolen.Device
+	// initialSecrets is the device's state at the end of set-up.
+	initialSecrets *deviceengine.Secrets
+	staleAdds      []staleAdd
+	// recorded, acknowledged and done are closed when a client first hears that result.
+	recorded, acknowledged, done chan struct{}
 
-// stolenSessions holds one session of the stolen device on every node. They open before the report,
-// so that P6 is tested against gateways that already know the device.
-type stolenSessions struct {
-	device    *simulatedDevice
-	sessions  []*transport.Session
-	callCount atomic.Uint64
+	record   *history.Revocation
+	triggers []progressTrigger
 }
 
-// openStolenSessions subscribes on every node to the hot groups and some others, and records pushes.
-func (r *revocation) openStolenSessions(ctx context.Context) *stolenSessions {
-	s, subscribe := &stolenSessions{device: r.stolen}, &korvelv1.SubscribeRequest{}
-	for _, group := range r.Groups[:min(len(r.Groups), stolenGroupCount)] {
-		if state, err := r.stolen.GetGroup(r.worker.buildGroupID(group)); err == nil {
-			subscribe.Groups = append(subscribe.Groups, &korvelv1.GroupCursor{GroupId: state.ID[:], Sequence: state.Sequence})
-		}
+// newTheft returns a theft that follows those in r.thefts.
+func (r *revocation) newTheft(d *simulatedDevice) *theft {
+	return &theft{
+		revocation: r, device: d, recorded: make(chan struct{}), acknowledged: make(chan struct{}), done: make(chan struct{}),
+		record: &history.Revocation{
+			Block: uint32(r.Block), User: uint32(r.User), StolenDevice: uint32(d.index), PreviousCount: uint64(len(r.thefts)),
+		},
 	}
-	for _, client := range r.worker.nodeClients {
-		session := client.OpenSession(r.stolen.User(), r.stolen.PrivateKey(), transport.Handler{GroupUpdate: s.recordPush})
-		s.sessions = append(s.sessions, session)
-		// The result is in the history, and a node may be down.
-		go func() {
-			_, _ = callOnce(ctx, session, &korvelv1.Request{Body: &korvelv1.Request_Subscribe{Subscribe: subscribe}})
-		}()
-	}
-	return s
 }
 
-func (s *stolenSessions) recordPush(update *korvelv1.GroupUpdate) {
-	entries := &history.History{}
-	for _, record := range update.Records {
-		entries.Pushes = append(entries.Pushes, &history.Push{Device: uint32(s.device.index), Group: observe.GetGroupKey(update.GroupId), Sequence: record.Sequence})
-	}
-	s.device.worker.recorder.Record(entries)
-}
-
-func callOnce(ctx context.Context, session *transport.Session, request *korvelv1.Request) (*korvelv1.Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, stolenCallTimeout)
+// prepareReport uses the stolen device, connects listReader, and waits until reportTime and until the
+// previous revocation is recorded. It returns false if the report cannot be made.
+func (t *theft) prepareReport(ctx context.Context, reportTime time.Time, listReader *administrator) bool {
+	t.performStolenActions(ctx)
+	connecting, cancel := context.WithDeadline(ctx, reportTime)
 	defer cancel()
-	return session.CallOnce(ctx, request)
-}
-
-// callNode sends request in the session that predates the report. Once the node has ended that, it
-// sends request in a new one.
-func (s *stolenSessions) callNode(ctx context.Context, node int, request *korvelv1.Request) (*korvelv1.Response, error) {
-	response, err := callOnce(ctx, s.sessions[node], request)
-	if korvelv1.GetErrorCode(err) != korvelv1.Error_DEVICE_REVOKED {
-		return response, err
-	}
-	session := s.device.worker.nodeClients[node].OpenSession(s.device.User(), s.device.PrivateKey(), transport.Handler{})
-	defer session.Close()
-	return callOnce(ctx, session, request)
-}
-
-// Call implements stolen.Caller, on each node in turn.
-func (s *stolenSessions) Call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
-	return s.callNode(ctx, int(s.callCount.Add(1))%len(s.sessions), request)
-}
-
-func (s *stolenSessions) close() {
-	for _, session := range s.sessions {
-		session.Close()
-	}
-}
-
-// copyStolenState copies the device's secrets, then sends the control probes that the copy must decrypt.
-func (r *revocation) copyStolenState(ctx context.Context, sessions *stolenSessions) (err error) {
-	config := stolen.Config{Caller: sessions, Seed: r.worker.plan.NewRandom("stolen device", r.User).Uint64(), ObserveCommit: r.recordStolenCommit}
-	for _, s := range r.siblings {
-		config.SiblingKeys = append(config.SiblingKeys, s.id[:])
-	}
-	if config.Secrets, err = r.stolen.ExportSecrets(); err != nil {
-		return err
-	}
-	// Where a malformed commit has made the SDK drop a group's secrets, the copy keeps earlier ones.
-	for id, secrets := range r.initialSecrets.Groups {
-		if config.Secrets.Groups[id].Group == nil {
-			config.Secrets.Groups[id] = secrets
+	_, _ = t.fetchStatus(connecting, listReader, false) // No revocation exists yet.
+	if t.record.PreviousCount > 0 {
+		t.renewStaleAdds(ctx, reportTime)
+		waiting, cancel := context.WithTimeout(ctx, t.worker.Workload.Duration.Duration+operationTimeout)
+		defer cancel()
+		if !waitForClose(waiting, t.thefts[t.record.PreviousCount-1].recorded) {
+			t.reportError("wait for the previous revocation", waiting.Err())
+			return false
 		}
 	}
-	r.stolenState, err = stolen.Load(config)
-	ctx, cancel := context.WithTimeout(ctx, r.worker.Workload.Duration.Duration+operationTimeout)
-	defer cancel()
-	var probes errgroup.Group
-	for _, group := range r.Groups[max(len(r.Groups)-controlProbeCount, 0):] {
-		probes.Go(func() error { return r.sendControlProbe(ctx, group) })
-	}
-	return errors.Join(err, probes.Wait())
+	return sleepUntil(ctx, reportTime)
 }
 
-// recordStolenCommit tells the checker which commits justify a gap (P7).
-func (r *revocation) recordStolenCommit(actionName string, commit []byte) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	switch actionName {
-	case stolen.ActionMalformedCommit:
-		r.record.MalformedCommits = append(r.record.MalformedCommits, history.ComputeDigest(commit))
-	case stolen.ActionHijackLeaf:
-		r.record.HijackingCommits = append(r.record.HijackingCommits, history.ComputeDigest(commit))
-	}
-}
-
-func (r *revocation) sendControlProbe(ctx context.Context, group int) error {
-	sender := r.findConnectedMember(group)
-	sender.connectionMutex.RLock()
-	defer sender.connectionMutex.RUnlock()
-	sequence, err := sender.sendMessage(ctx, sender.Device, r.worker.buildGroupID(group), observe.BuildPlaintext(probeBytes, 0))
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.controlSequences[uint64(group)] = sequence
-	return err
-}
-
-func (r *revocation) performStolenActions(ctx context.Context) {
-	for _, action := range r.StolenDeviceActions {
-		if r.stolenState != nil && ctx.Err() == nil {
-			outcome, err := r.stolenState.Perform(ctx, action)
-			r.reportError("stolen device action "+action, err)
-			r.worker.logger.Info("stolen device action", "user", r.User, "action", action, "attempts", outcome.AttemptCount, "accepted", outcome.AcceptedCount)
-		}
-	}
-}
-
-// probeNodes asks every node, from the acknowledgement on and at growing intervals, to serve the
-// stolen device (P6) and to hand out a KeyPackage of its user (P2). The checker judges the answers.
-func (r *revocation) probeNodes(ctx context.Context, sessions *stolenSessions) {
-	group := r.worker.buildGroupID(r.Groups[len(r.Groups)-1])
+// runRevocation reports the device, and returns when its revocation is done or has timed out.
+func (t *theft) runRevocation(ctx context.Context, reported time.Time, listReader *administrator, healed <-chan struct{}) {
 	var tasks sync.WaitGroup
-	for node := range r.worker.nodeClients {
-		tasks.Go(func() { r.probeClaim(ctx, node) })
-		tasks.Go(func() {
-			for interval := time.Duration(0); interval < lastProbeInterval && sleepFor(ctx, interval); interval = max(2*interval, firstProbeInterval) {
-				fetch := &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{MaxBytes: 1}}
-				_, _ = sessions.callNode(ctx, node, &korvelv1.Request{GroupId: group[:], Body: fetch})
-			}
-		})
+	pending, cancel := context.WithCancel(ctx)
+	t.record.Reported = history.ConvertTime(reported)
+	startReport := sync.OnceFunc(func() { tasks.Go(func() { t.reportDevice(ctx, pending) }) })
+	isFirst := t.record.PreviousCount == 0
+	if !isFirst || t.ReportedBy == workload.ReportedByAdmin {
+		startReport()
 	}
+	tasks.Go(func() { t.watchPendingList(pending, listReader) })
+	tasks.Go(func() {
+		t.performStolenActions(ctx)
+		if t.waitForAcknowledgement(pending) {
+			t.performStolenActions(ctx)
+		}
+	})
+	tasks.Go(func() {
+		if t.waitForAcknowledgement(pending) {
+			t.probeNodes(ctx)
+		}
+	})
+	for index := range t.staleAdds {
+		tasks.Go(func() { t.runStaleAdd(ctx, pending, index) })
+	}
+	if isFirst {
+		t.startSiblings(ctx, reported, startReport)
+	}
+	waitForClose(ctx, t.siblingsStarted)
+	t.waitForDone(ctx, healed)
+	cancel()
 	tasks.Wait()
+}
+
+// reportDevice reports through the first running sibling if the workload says so. If there is none, or it
+// is killed during the call, an administrator reports and polls the status until pending ends.
+func (t *theft) reportDevice(ctx, pending context.Context) {
+	if s := t.findLiveSibling(); s != nil && t.ReportedBy == workload.ReportedBySibling {
+		ctx, cancel := context.WithTimeout(ctx, t.worker.Workload.Duration.Duration+operationTimeout)
+		defer cancel()
+		process := s.process.Load()
+		if err := process.RevokeDevice(ctx, t.device.id); err == nil || !process.IsKilled() {
+			t.reportError("report as sibling", err)
+			return
+		}
+	}
+	t.reportError("report as administrator", t.reportAsAdministrator(pending))
+}
+
+// waitForAcknowledgement reports whether the revocation was acknowledged by the end of ctx.
+func (t *theft) waitForAcknowledgement(ctx context.Context) bool {
+	waitForClose(ctx, t.acknowledged)
+	return isClosed(t.acknowledged)
+}
+
+// waitForDone waits only for the acknowledgement if no sibling is left to refresh.
+func (t *theft) waitForDone(ctx context.Context, healed <-chan struct{}) {
+	var timeout <-chan time.Time
+	for ticks := time.Tick(time.Second); !isClosed(t.acknowledged) || t.findLiveSibling() != nil; {
+		select {
+		case <-ticks:
+			continue
+		case <-healed:
+			healed, timeout = nil, time.After(doneTimeout)
+			continue
+		case <-t.done:
+		case <-timeout:
+		case <-ctx.Done():
+		}
+		return
+	}
+}
+
+// handleStatus takes a status that a sibling or the administrator heard at heardTime.
+func (t *theft) handleStatus(heardTime int64, status *korvelv1.RevocationStatus) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	wasDone := t.record.Done != 0
+	if !isClosed(t.recorded) {
+		close(t.recorded)
+	}
+	if status.GetSealed() || status.GetDone() {
+		t.record.Sealed = min(cmp.Or(t.record.Sealed, heardTime), heardTime)
+	}
+	if status.GetAcknowledged() || status.GetDone() {
+		recordFirstTime(&t.record.Acknowledged, heardTime, t.acknowledged)
+	}
+	if status.GetDone() {
+		recordFirstTime(&t.record.Done, heardTime, t.done)
+	}
+	if wasDone {
+		return
+	}
+	finishedCount := status.GetRefreshedCount() + status.GetEvictedCount()
+	if count := len(t.record.Progress); count == 0 || finishedCount > t.record.Progress[count-1].FinishedCount {
+		t.record.Progress = append(t.record.Progress, &history.Progress{Time: heardTime, FinishedCount: finishedCount, PendingCount: status.GetPendingCount()})
+	}
+	t.triggers = slices.DeleteFunc(t.triggers, func(trigger progressTrigger) bool {
+		isDue := float64(finishedCount) >= trigger.fraction*float64(finishedCount+status.GetPendingCount())
+		if isDue {
+			trigger.runAction()
+		}
+		return isDue
+	})
+}
+
+func recordFirstTime(firstTime *int64, heardTime int64, signal chan struct{}) {
+	if *firstTime == 0 {
+		close(signal)
+		*firstTime = heardTime
+	}
+	*firstTime = min(*firstTime, heardTime)
 }

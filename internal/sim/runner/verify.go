@@ -14,7 +14,6 @@ import (
 	"korvel.example/korvel/internal/sim/audit"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // verifier gathers the evidence that the checker needs once the measured phase is over. Doing this
@@ -52,7 +51,9 @@ func (w *worker) verifyRun(ctx context.Context) error {
 		w.waitForWorkers,
 		v.sendProbes,
 		w.waitForWorkers,
+		v.waitForPushes,
 		newReportingStep(w, "drain devices", online, new(syncRound).drainDevice),
+		w.drainReturningDevices,
 		func(ctx context.Context) error {
 			return runStep(ctx, w, "sync siblings", tasksPerCore, w.revocations, syncSiblings)
 		},
@@ -60,17 +61,20 @@ func (w *worker) verifyRun(ctx context.Context) error {
 		// which two siblings record their state.
 		w.waitForWorkers,
 		newReportingStep(w, "drain siblings", w.revocations, drainSiblings),
+		newReportingStep(w, "read siblings' keyrings", w.revocations, addSearchHints),
 		w.waitForWorkers,
 		func(ctx context.Context) error {
 			return newReportingStep(w, "audit logs", slices.Collect(maps.Values(v.groups)), v.auditGroup)(ctx)
 		},
+		w.revokeFollowUpDevice,
 	)
 	if err != nil {
 		return err
 	}
 	for _, r := range w.revocations {
-		w.recorder.Record(&history.History{Revocations: []*history.Revocation{r.record}})
+		r.recordThefts(w.recorder)
 	}
+	w.recordClockBounds()
 	return nil
 }
 
@@ -123,54 +127,21 @@ func (v *verifier) addOwnedGroups() {
 		}
 	}
 	for _, r := range v.revocations {
-		for _, add := range r.staleAdds {
-			addGroup(add.group, add.adder, true)
+		for _, t := range r.thefts {
+			for _, add := range t.staleAdds {
+				addGroup(add.group, add.adder, true)
+			}
 		}
 	}
-}
-
-// readAccount records the final status of r, hands the inner log to the stolen state, and notes the
-// user's groups.
-func (v *verifier) readAccount(ctx context.Context, r *revocation) error {
-	a := &administrator{worker: v.worker, nodeIndex: r.User}
-	defer a.close()
-	status, err := r.fetchStatus(ctx, a, true)
-	r.record.FinallyDone = status.GetDone()
-	for _, pending := range status.GetPending() {
-		r.record.PendingGroups = append(r.record.PendingGroups, observe.GetGroupKey(pending.GroupId))
-	}
-	if err != nil || len(r.siblings) == 0 || r.stolenState == nil {
-		return err
-	}
-	account, err := audit.FetchAccount(ctx, v.getSession(r.User))
-	if korvelv1.GetErrorCode(err) == korvelv1.Error_DEVICE_REVOKED {
-		r.record.RevokedSiblingCount++
-	}
-	for _, record := range account.GetRecords() {
-		if record.Kind == korvelv1.AccountRecord_REVOCATION && !slices.Equal(record.Body, r.stolen.id[:]) {
-			r.record.RevokedSiblingCount++
-		}
-	}
-	for _, membership := range account.GetMemberships() {
-		if membership.State == korvelv1.Membership_MEMBER {
-			v.addRevokedMember(deviceengine.GroupID(membership.GroupId), r)
-		}
-	}
-	secrets, exportErr := r.stolen.ExportSecrets()
-	if err = errors.Join(err, exportErr); err == nil {
-		err = r.stolenState.AddState(secrets)
-	}
-	if err == nil {
-		r.record.ExposedRevocationCount, err = r.stolenState.ReadAccountLog(account.Records)
-	}
-	return err
 }
 
 func (v *verifier) addRevokedMember(id deviceengine.GroupID, r *revocation) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	g := v.groups[id]
-	if g == nil {
+	if g == nil && len(r.siblings) == 0 {
+		return // No local session can read the log.
+	} else if g == nil {
 		// Outside the plan, this is a group of the stolen device. It has no other member to send the probe.
 		g = &auditedGroup{id: id, reader: r.User, isOwned: v.plan.FindGroup(observe.GetGroupKey(id[:])) == nil}
 		if s := r.findLiveSibling(); s != nil && g.isOwned {
@@ -196,7 +167,9 @@ func (v *verifier) sendProbes(ctx context.Context) error {
 	})(ctx)
 	for _, d := range v.listDevices(func(d *simulatedDevice) bool { return d.Device != nil && !d.isOnline }) {
 		d.Disconnect()
-		d.recordFinalState(&history.Device{}, nil)
+		if !d.isReturning {
+			d.recordFinalState(&history.Device{}, nil)
+		}
 	}
 	return err
 }
@@ -232,12 +205,12 @@ func (w *worker) resyncDevices(ctx context.Context, devices []*simulatedDevice) 
 func resyncSiblings(ctx context.Context, r *revocation) error {
 	var groups []deviceengine.GroupID
 	for key := range r.worker.malformedCommits.Range {
-		if commit := key.(malformedCommit); commit.sender != r.stolen.User() {
+		if commit := key.(malformedCommit); commit.sender != r.getUserName() {
 			groups = append(groups, r.worker.buildGroupID(commit.group))
 		}
 	}
 	for _, s := range r.siblings {
-		if process := s.getLiveProcess(); process != nil && len(groups) > 0 && isClosed(r.done) {
+		if process := s.getLiveProcess(); process != nil && len(groups) > 0 && isClosed(r.getLastTheft().done) {
 			r.reportError("resync sibling", process.ResyncGroups(ctx, groups))
 		}
 	}
@@ -274,9 +247,13 @@ func drainSiblings(ctx context.Context, r *revocation) (err error) {
 
 func (v *verifier) auditGroup(ctx context.Context, g *auditedGroup) error {
 	key := observe.GetGroupKey(g.id[:])
-	records, err := audit.FetchGroupLog(ctx, v.getSession(g.reader), g.id[:])
+	records, err := audit.FetchGroupLog(ctx, v.getSession(g.reader), g.id[:], 0)
 	if g.isOwned {
-		log := audit.BuildGroupLog(key, records, parseUserName)
+		var creatorCount uint64
+		for _, r := range g.revocations {
+			creatorCount = max(creatorCount, r.creationCounts[g.id])
+		}
+		log := audit.BuildGroupLog(key, creatorCount, records, parseUserName)
 		if log.ProbeSequence = g.probeSequence; err != nil {
 			log.Error = err.Error()
 		}
@@ -288,36 +265,5 @@ func (v *verifier) auditGroup(ctx context.Context, g *auditedGroup) error {
 	if err != nil {
 		return fmt.Errorf("group %d: %w", key, err)
 	}
-	return nil
-}
-
-// leakLog hands records, and the Welcome of a join outside the plan, to the stolen state of r.
-// The probe is the log's last message, whichever worker sent it.
-func (v *verifier) leakLog(ctx context.Context, r *revocation, id deviceengine.GroupID, records []*korvelv1.Record) error {
-	key := observe.GetGroupKey(id[:])
-	var joins []*korvelv1.GetJoinResponse
-	if v.plan.FindGroup(key) == nil {
-		response, err := v.getSession(r.User).Call(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_GetJoin{GetJoin: &korvelv1.GetJoinRequest{}}})
-		if err != nil {
-			return err
-		}
-		joins = append(joins, response.GetJoin())
-	}
-	probes := []uint64{r.controlSequences[key], 0}
-	for _, record := range records {
-		if record.Kind == korvelv1.Record_MESSAGE {
-			probes[1] = record.Sequence
-		}
-	}
-	exposure, err := r.stolenState.ReadGroupLog(id[:], records, joins, probes)
-	if err != nil {
-		return err
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.record.Exposures = append(r.record.Exposures, &history.Exposure{
-		Group: key, HasEpoch: exposure.HasEpoch, HighestEpoch: exposure.HighestEpoch,
-		DecryptedSequences: exposure.DecryptedSequences, ControlSequence: r.controlSequences[key],
-	})
 	return nil
 }

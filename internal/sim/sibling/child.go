@@ -111,21 +111,28 @@ type Service struct {
 	config  Config
 	store   *store.SQLite
 	device  *deviceengine.Device
+	// stopConsumer returns once the inbox is empty and acknowledged.
+	stopConsumer func() error
 }
 
 func (s *Service) serveRequests(connection io.ReadWriteCloser) error {
 	if err := rpc.Register(s); err != nil {
 		return err
 	}
-	if rpc.ServeConn(connection); s.device == nil {
+	rpc.ServeConn(connection)
+	if s.device == nil {
 		return nil
 	}
-	return errors.Join(s.device.Close(), s.store.Close())
+	s.device.Disconnect()
+	return errors.Join(s.stopConsumer(), s.device.Close(), s.store.Close())
 }
 
-// OpenDevice opens the store, connects, and watches the revocation of config.StolenDevice.
+// OpenDevice opens the store, connects, reads the inbox, and watches the revocations of config.StolenDevices.
 func (s *Service) OpenDevice(config Config, _ *bool) (err error) {
 	s.config = config
+	if err := checkPortable(); config.IsPortable && err != nil {
+		return err
+	}
 	tlsConfig, err := config.Profile.LoadTLSConfig()
 	if err != nil {
 		return err
@@ -146,16 +153,31 @@ func (s *Service) OpenDevice(config Config, _ *bool) (err error) {
 	if s.device, err = deviceengine.Open(deviceConfig); err != nil {
 		return err
 	}
-	go s.watchRevocation()
+	for _, id := range config.StolenDevices {
+		go s.watchRevocation(id)
+	}
+	s.startConsumer()
 	return nil
+}
+
+func (s *Service) startConsumer() {
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() {
+		result <- observe.ConsumeInbox(ctx, s.device, func(event deviceengine.Event) { observe.RecordEvent(s.entries, event) })
+	}()
+	s.stopConsumer = func() error {
+		cancel()
+		return <-result
+	}
 }
 
 func (s *Service) recordStatus(status *korvelv1.RevocationStatus) {
 	s.entries <- entry{Status: &Status{history.GetTime(), status}}
 }
 
-func (s *Service) watchRevocation() {
-	if status, err := s.device.WatchRevocation(s.ctx, s.config.StolenDevice, s.recordStatus); err == nil {
+func (s *Service) watchRevocation(id deviceengine.ID) {
+	if status, err := s.device.WatchRevocation(s.ctx, id, s.recordStatus); err == nil {
 		s.recordStatus(status)
 	} else if s.ctx.Err() == nil {
 		slog.Error("WatchRevocation failed", "user", s.config.User, "error", err)
@@ -168,9 +190,9 @@ func (s *Service) SetCoreCount(count int, _ *bool) error {
 	return nil
 }
 
-// RevokeDevice reports the stolen device.
-func (s *Service) RevokeDevice(bool, *bool) error {
-	status, err := s.device.Revoke(s.ctx, s.config.StolenDevice)
+// RevokeDevice reports a stolen device.
+func (s *Service) RevokeDevice(id deviceengine.ID, _ *bool) error {
+	status, err := s.device.Revoke(s.ctx, id)
 	if err == nil {
 		s.recordStatus(status)
 	}
@@ -184,6 +206,12 @@ func (s *Service) ResyncGroups(groups []deviceengine.GroupID, _ *bool) error {
 		err = errors.Join(err, observe.FinishResync(s.ctx, s.device, group))
 	}
 	return err
+}
+
+// ReadCursors is observe.ReadCursors.
+func (s *Service) ReadCursors(groups []deviceengine.GroupID, cursors *observe.Cursors) error {
+	*cursors = observe.ReadCursors(s.device, groups)
+	return nil
 }
 
 // SendArguments are the arguments of Service.SendMessage.
@@ -227,8 +255,10 @@ type Config struct {
 	User          string
 	StorePath     string
 	StoreKey      []byte
-	StolenDevice  deviceengine.ID
+	StolenDevices []deviceengine.ID
 	CoreCount     int
 	RoundTrip     time.Duration
 	MbitPerSecond float64
+	// IsPortable denies the process the instructions that a phone lacks.
+	IsPortable bool
 }

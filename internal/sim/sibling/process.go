@@ -48,6 +48,9 @@ func Start(ctx context.Context, config Config, logFile *os.File, sink observe.Si
 	}
 	command := exec.Command(executable)
 	command.Env = append(os.Environ(), environmentVariable+"=1", history.BuildClockEnvironment(), fmt.Sprintf("GOMAXPROCS=%d", config.CoreCount))
+	if config.IsPortable {
+		command.Env = append(command.Env, buildPortableEnvironment()...)
+	}
 	command.Stderr, command.ExtraFiles = logFile, []*os.File{entryWriter}
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
@@ -103,9 +106,9 @@ func callService[T any](ctx context.Context, p *Process, method string, argument
 	return result, err
 }
 
-// RevokeDevice reports the stolen device, and returns once the revocation is recorded.
-func (p *Process) RevokeDevice(ctx context.Context) error {
-	_, err := callService[bool](ctx, p, "RevokeDevice", true)
+// RevokeDevice reports a stolen device, and returns once the revocation is recorded.
+func (p *Process) RevokeDevice(ctx context.Context, id deviceengine.ID) error {
+	_, err := callService[bool](ctx, p, "RevokeDevice", id)
 	return err
 }
 
@@ -118,6 +121,11 @@ func (p *Process) ResyncGroups(ctx context.Context, groups []deviceengine.GroupI
 // Send is deviceengine.Device.Send.
 func (p *Process) Send(ctx context.Context, group deviceengine.GroupID, plaintext []byte) (deviceengine.Position, error) {
 	return callService[deviceengine.Position](ctx, p, "SendMessage", SendArguments{group, plaintext})
+}
+
+// ReadCursors is observe.ReadCursors.
+func (p *Process) ReadCursors(ctx context.Context, groups []deviceengine.GroupID) (observe.Cursors, error) {
+	return callService[observe.Cursors](ctx, p, "ReadCursors", groups)
 }
 
 // SyncState catches up and returns the resulting state.

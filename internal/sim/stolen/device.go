@@ -3,7 +3,8 @@
 //
 // During a run, Perform sends the requests of a workload's stolen_device_actions
 // to the simulated cluster. After the run, ReadAccountLog and ReadGroupLog give
-// the copy every log record and report which epochs its keys yield (P3).
+// the copy every log record and report which epochs its keys yield (P3)
+// and which messages they decrypt (P8).
 package stolen
 
 import (
@@ -29,6 +30,10 @@ type Caller interface {
 type Config struct {
 	// Secrets is the copy of the device's state. The Device takes ownership of it.
 	Secrets *deviceengine.Secrets
+	// OlderSecrets, if set, is an earlier copy. Its keys count as held although the device has deleted them.
+	OlderSecrets *deviceengine.Secrets
+	// SearchTrialCount is the number of key derivations after which no further search of all generations starts.
+	SearchTrialCount int64
 	// Caller is needed only by Perform.
 	Caller Caller
 	// Seed selects the groups that an action applies to.
@@ -38,6 +43,9 @@ type Config struct {
 	// ObserveCommit, if set, receives each outer commit before it is sent, with the
 	// name of its action. It is called concurrently.
 	ObserveCommit func(actionName string, commit []byte)
+	// ObserveCreation, if set, receives each new group, before it is sent, with the revocation count
+	// of its leaf. It is called concurrently.
+	ObserveCreation func(id deviceengine.GroupID, revocationCount uint64)
 }
 
 // Device holds every secret that the stolen device ever had. ReadGroupLog may
@@ -46,7 +54,8 @@ type Device struct {
 	config Config
 	random *rand.Rand
 	// keyrings[0] is that of config.Secrets. AddState appends the others.
-	keyrings []*virtualclient.Keyring
+	keyrings     []*virtualclient.Keyring
+	hintKeyrings []*virtualclient.Keyring
 
 	inner           *virtualclient.InnerGroup
 	accountSequence uint64
@@ -57,7 +66,7 @@ type Device struct {
 	groups      map[deviceengine.GroupID]*heldGroup
 
 	unreservedGenerationCount atomic.Uint32
-	hasSearchedGenerations    atomic.Bool
+	searchTrialCount          atomic.Int64
 	exhaustiveTrialCount      atomic.Int64
 }
 
@@ -72,6 +81,8 @@ type heldGroup struct {
 	// accepted holds states that are known to be in the log, and attempted holds
 	// the results of the device's own commits.
 	accepted, attempted []*mls.Group
+	// older holds states whose keys are tried, but from which the log is not replayed.
+	older []*mls.Group
 }
 
 // Load returns a device that holds config.Secrets.
@@ -79,6 +90,12 @@ func Load(config Config) (*Device, error) {
 	d := &Device{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), groups: map[deviceengine.GroupID]*heldGroup{}}
 	if err := d.AddState(config.Secrets); err != nil {
 		return nil, err
+	}
+	if config.OlderSecrets != nil {
+		d.addAccountState(config.OlderSecrets)
+		for id, state := range config.OlderSecrets.Groups {
+			d.getGroup(id).addOlderState(state)
+		}
 	}
 	d.inner, d.accountSequence = config.Secrets.Inner, config.Secrets.AccountSequence
 	return d, nil
@@ -89,14 +106,18 @@ func (d *Device) AddState(secrets *deviceengine.Secrets) error {
 	if secrets == nil || secrets.Inner == nil || secrets.Keyring == nil || secrets.Keyring.Current() == nil {
 		return errors.New("stolen: secrets have no inner group or derivation epoch")
 	}
-	d.keyrings = append(d.keyrings, secrets.Keyring)
-	d.innerStates = append(d.innerStates, &virtualclient.Transition{Inner: secrets.Inner})
+	d.addAccountState(secrets)
 	for id, state := range secrets.Groups {
 		if state.Group != nil {
 			d.getGroup(id).addAcceptedState(state.Group, state.Sequence)
 		}
 	}
 	return nil
+}
+
+func (d *Device) addAccountState(secrets *deviceengine.Secrets) {
+	d.keyrings = append(d.keyrings, secrets.Keyring)
+	d.innerStates = append(d.innerStates, &virtualclient.Transition{Inner: secrets.Inner})
 }
 
 func (d *Device) getGroup(id deviceengine.GroupID) *heldGroup {
@@ -112,5 +133,16 @@ func (g *heldGroup) addAcceptedState(state *mls.Group, sequence uint64) {
 	g.accepted = append(g.accepted, state)
 	if sequence >= g.sequence {
 		g.current, g.sequence, g.proposals = state, sequence, nil
+	}
+}
+
+// addOlderState falls back to state where a malformed commit has made the SDK drop the group's secrets.
+func (g *heldGroup) addOlderState(state deviceengine.GroupSecrets) {
+	switch {
+	case state.Group == nil:
+	case g.current == nil:
+		g.addAcceptedState(state.Group, state.Sequence)
+	default:
+		g.older = append(g.older, state.Group)
 	}
 }

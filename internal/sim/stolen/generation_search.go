@@ -2,39 +2,113 @@ package stolen
 
 import (
 	"bytes"
+	"errors"
 
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/virtualclient"
 )
 
-// searchGenerations reports whether an operation secret of the device's newest
-// derivation epochs yields the leaf key or the first path secret of commit,
-// whichever epoch the leaf names. The search is long and such a defect would
-// affect every group, so it runs for one commit of each device.
-func (d *Device) searchGenerations(commit *mls.Message, context *mls.GroupContext) bool {
-	path := commit.Public.Commit.Path
-	if path == nil || d.hasSearchedGenerations.Swap(true) {
+// spareGenerationCount is searched in addition to one refresh and one retry in each group.
+const spareGenerationCount = 64
+
+// leafSearch tests whether the device's operation secrets yield a key of a new leaf of its user,
+// whichever derivation epoch that leaf names.
+type leafSearch struct {
+	*Device
+	context *mls.GroupContext
+	leaf    *mls.LeafNode
+	// path is nil unless leaf is that of an update path.
+	path *mls.UpdatePath
+}
+
+// AddHintKeyrings adds keyrings of the user's other devices. They only tell the search which
+// generation a leaf names: none of their secrets counts as held.
+func (d *Device) AddHintKeyrings(keyrings ...*virtualclient.Keyring) {
+	d.hintKeyrings = append(d.hintKeyrings, keyrings...)
+}
+
+// ListKeyrings returns the keyrings of all copies of the device.
+func (d *Device) ListKeyrings() []*virtualclient.Keyring { return d.keyrings }
+
+// derivesLeaf tries the generation that the leaf names in every held epoch. Trying every generation is
+// quadratic in the number of groups, so that is done only while Config.SearchTrialCount lasts, and for
+// a leaf whose epoch no hint keyring has.
+func (s leafSearch) derivesLeaf() bool {
+	operation, err := s.findNamedOperation()
+	if err == nil && s.tryGeneration(operation.Generation, s.listEpochIDs(false)) {
+		return true
+	}
+	if s.searchTrialCount.Load() > s.config.SearchTrialCount && !errors.Is(err, virtualclient.ErrUnknownEpoch) {
 		return false
 	}
-	// This covers one refresh and one retry in each group.
-	generationCount := uint32(2*len(d.config.Secrets.Groups) + 64)
+	generationCount, epochIDs := 2*len(s.config.Secrets.Groups)+spareGenerationCount, s.listEpochIDs(true)
+	s.searchTrialCount.Add(int64(generationCount*len(epochIDs)) * int64(s.countInnerLeaves()))
+	for generation := range uint32(generationCount) {
+		if s.tryGeneration(generation, epochIDs) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s leafSearch) findNamedOperation() (*virtualclient.Operation, error) {
+	for _, keyring := range s.hintKeyrings {
+		if operation, err := keyring.FindLeafOperation(s.leaf); !errors.Is(err, virtualclient.ErrUnknownEpoch) {
+			return operation, err
+		}
+	}
+	return nil, virtualclient.ErrUnknownEpoch
+}
+
+// listEpochIDs returns the set of held derivation epochs or, with isNewestOnly, each copy's newest.
+func (d *Device) listEpochIDs(isNewestOnly bool) map[string]bool {
+	ids := map[string]bool{}
 	for _, keyring := range d.keyrings {
-		for leaf := range mls.LeafIndex(d.inner.Group().Tree().LeafCount()) {
-			for generation := range generationCount {
-				secrets, err := keyring.DeriveLeafSecrets(&virtualclient.Operation{
-					EpochID: keyring.Current().ID(), Type: virtualclient.OperationLeafNode, Leaf: leaf, Generation: generation,
-				}, context)
-				if err == nil && matchesPath(secrets, path, context) {
-					return true
-				}
+		for _, epoch := range keyring.Epochs() {
+			if !isNewestOnly || epoch == keyring.Current() {
+				ids[string(epoch.ID())] = true
+			}
+		}
+	}
+	return ids
+}
+
+func (d *Device) countInnerLeaves() (count uint32) {
+	for _, state := range d.innerStates {
+		count = max(count, state.Inner.Group().Tree().LeafCount())
+	}
+	return count
+}
+
+// tryGeneration tries generation of every inner leaf's ratchet in each of epochIDs.
+func (s leafSearch) tryGeneration(generation uint32, epochIDs map[string]bool) bool {
+	for id := range epochIDs {
+		for innerLeaf := range mls.LeafIndex(s.countInnerLeaves()) {
+			operation := &virtualclient.Operation{
+				EpochID: []byte(id), Type: virtualclient.OperationLeafNode, Leaf: innerLeaf, Generation: generation,
+			}
+			if s.tryOperation(operation) {
+				return true
 			}
 		}
 	}
 	return false
 }
 
-func matchesPath(secrets *mls.LeafSecrets, path *mls.UpdatePath, context *mls.GroupContext) bool {
-	parentKey := context.Suite.DeriveKeyPair(context.Suite.DeriveSecret(secrets.PathSecret, "node"))
-	return bytes.Equal(secrets.EncryptionKey.Public, path.Leaf.EncryptionKey) ||
-		len(path.Nodes) > 0 && bytes.Equal(parentKey.Public, path.Nodes[0].EncryptionKey)
+// tryOperation uses any copy of the device that had not yet deleted the secret of operation.
+func (s leafSearch) tryOperation(operation *virtualclient.Operation) bool {
+	for _, keyring := range s.keyrings {
+		if secrets, err := keyring.DeriveLeafSecrets(operation, s.context); err == nil {
+			return bytes.Equal(secrets.EncryptionKey.Public, s.leaf.EncryptionKey) || s.matchesPath(secrets.PathSecret)
+		}
+	}
+	return false
+}
+
+func (s leafSearch) matchesPath(pathSecret []byte) bool {
+	if s.path == nil || len(s.path.Nodes) == 0 {
+		return false
+	}
+	parentKey := s.context.Suite.DeriveKeyPair(s.context.Suite.DeriveSecret(pathSecret, "node"))
+	return bytes.Equal(parentKey.Public, s.path.Nodes[0].EncryptionKey)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 
+	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -174,10 +175,21 @@ func (r *actionRun) createGroup(ctx context.Context, template *heldGroup) error 
 	if err != nil {
 		return err
 	}
+	if err := r.observeCreation(id, created.Operation.EpochID); err != nil {
+		return err
+	}
 	if r.submitWrite(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_CreateGroup{
 		CreateGroup: &korvelv1.CreateGroupRequest{GroupInfo: info.Marshal(), Tree: tree},
 	}}) {
 		r.getGroup(id).addAcceptedState(created.Group, creationSequence)
 	}
 	return nil
+}
+
+func (d *Device) observeCreation(id deviceengine.GroupID, epochID []byte) error {
+	issued, err := credential.Parse(d.keyrings[0].FindEpoch(epochID).Credential())
+	if err == nil && d.config.ObserveCreation != nil {
+		d.config.ObserveCreation(id, issued.RevocationCount)
+	}
+	return err
 }

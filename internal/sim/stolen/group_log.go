@@ -18,13 +18,13 @@ type Exposure struct {
 	// HighestEpoch is the last epoch whose member state, commit secret, or
 	// leaf's derivation epoch the device obtains.
 	HighestEpoch uint64
-	// DecryptedSequences lists the probes that the device decrypts.
+	// DecryptedSequences lists the messages that the device decrypts.
 	DecryptedSequences []uint64
 }
 
 // ReadGroupLog gives the device a group's records, which must include every
 // commit after its first state, and the material of joins after the copy.
-func (d *Device) ReadGroupLog(groupID []byte, records []*korvelv1.Record, joins []*korvelv1.GetJoinResponse, probeSequences []uint64) (Exposure, error) {
+func (d *Device) ReadGroupLog(groupID []byte, records []*korvelv1.Record, joins []*korvelv1.GetJoinResponse) (Exposure, error) {
 	if len(groupID) != len(deviceengine.GroupID{}) {
 		return Exposure{}, fmt.Errorf("stolen: group ID %x has an invalid length", groupID)
 	}
@@ -41,11 +41,11 @@ func (d *Device) ReadGroupLog(groupID []byte, records []*korvelv1.Record, joins 
 		return Exposure{}, nil
 	}
 	first := slices.MinFunc(states, compareEpochs)
-	replay := groupReplay{device: d, states: slices.Concat(states, group.attempted)}
+	replay := groupReplay{device: d, states: slices.Concat(states, group.attempted, group.older), advancedStates: map[*mls.Group]*mls.Group{}}
 	replay.search = newKeySearch(d, first, replay.states)
 	replay.exposure = Exposure{HasEpoch: true, HighestEpoch: slices.MaxFunc(states, compareEpochs).Epoch()}
 	for _, record := range records {
-		if err := replay.readRecord(record, slices.Contains(probeSequences, record.Sequence)); err != nil {
+		if err := replay.readRecord(record); err != nil {
 			return Exposure{}, fmt.Errorf("stolen: group %x, record %d: %w", groupID, record.Sequence, err)
 		}
 	}
@@ -61,11 +61,13 @@ type groupReplay struct {
 	states    []*mls.Group
 	proposals []*mls.Message
 	exposure  Exposure
+	// advancedStates maps one of states to its successor after the messages that it has decrypted.
+	advancedStates map[*mls.Group]*mls.Group
 }
 
-func (r *groupReplay) readRecord(record *korvelv1.Record, isProbe bool) error {
-	if isProbe {
-		return r.readProbe(record)
+func (r *groupReplay) readRecord(record *korvelv1.Record) error {
+	if record.Kind == korvelv1.Record_MESSAGE {
+		return r.readMessage(record)
 	}
 	commit, proposals, err := collectHandshake(record, &r.proposals)
 	if err != nil || commit == nil || record.Epoch < r.search.public.Epoch() {
@@ -80,8 +82,9 @@ func (r *groupReplay) readRecord(record *korvelv1.Record, isProbe bool) error {
 		if err != nil {
 			return err
 		}
-		isExposed = isSecretKnown || slices.ContainsFunc(slices.Concat(summary.Added, summary.Updated), r.usesHeldDerivationEpoch) ||
-			record.User == r.device.config.Secrets.User && r.device.searchGenerations(commit, r.search.public.Context())
+		isExposed = isSecretKnown || slices.ContainsFunc(slices.Concat(summary.Added, summary.Updated), func(change mls.LeafChange) bool {
+			return r.device.isOwnChange(change) && r.isLeafExposed(change.New, commit.Public.Commit.Path)
+		})
 	}
 	if isExposed {
 		r.exposure.HighestEpoch = max(r.exposure.HighestEpoch, record.Epoch+1)
@@ -89,9 +92,22 @@ func (r *groupReplay) readRecord(record *korvelv1.Record, isProbe bool) error {
 	return nil
 }
 
-func (r *groupReplay) usesHeldDerivationEpoch(change mls.LeafChange) bool {
-	id, err := virtualclient.LeafEpochID(change.New)
-	return err == nil && r.device.holdsDerivationEpoch(id)
+// isOwnChange reports whether change adds, replaces or removes a leaf of the device's user.
+func (d *Device) isOwnChange(change mls.LeafChange) bool {
+	return string(d.config.Secrets.Config.Identity(cmp.Or(change.New, change.Old).Credential)) == d.config.Secrets.User
+}
+
+// isLeafExposed reports whether leaf, which a commit with path installs, names a held derivation epoch or
+// is derived from one.
+func (r *groupReplay) isLeafExposed(leaf *mls.LeafNode, path *mls.UpdatePath) bool {
+	if id, err := virtualclient.LeafEpochID(leaf); err == nil && r.device.holdsDerivationEpoch(id) {
+		return true
+	}
+	search := leafSearch{Device: r.device, context: r.search.public.Context(), leaf: leaf}
+	if leaf.Source == mls.LeafSourceCommit {
+		search.path = path
+	}
+	return leaf.Source != mls.LeafSourceKeyPackage && search.derivesLeaf()
 }
 
 // deriveState returns the member state after commit, or nil.
@@ -120,15 +136,26 @@ func findResult(states []*mls.Group, commit *mls.Message) *mls.Group {
 	return nil
 }
 
-func (r *groupReplay) readProbe(record *korvelv1.Record) error {
+// readMessage tries every state that can have keys of the message's epoch. It tries each also as it
+// was before earlier messages, because a state deletes skipped keys and limits how far it skips.
+func (r *groupReplay) readMessage(record *korvelv1.Record) error {
+	if record.Epoch > r.exposure.HighestEpoch {
+		return nil
+	}
 	message, err := mls.ParseMessage(record.Body)
 	if err != nil {
 		return err
 	}
-	for _, state := range r.states {
-		if _, _, err := state.Decrypt(message); err == nil {
-			r.exposure.DecryptedSequences = append(r.exposure.DecryptedSequences, record.Sequence)
-			break
+	for _, original := range r.states {
+		if original.Epoch() < record.Epoch || original.Epoch() > record.Epoch+korvelv1.MessageEpochWindow {
+			continue
+		}
+		for _, state := range slices.Compact([]*mls.Group{cmp.Or(r.advancedStates[original], original), original}) {
+			if next, _, err := state.Decrypt(message); err == nil {
+				r.advancedStates[original] = next
+				r.exposure.DecryptedSequences = append(r.exposure.DecryptedSequences, record.Sequence)
+				return nil
+			}
 		}
 	}
 	return nil

@@ -51,8 +51,9 @@ func (s *keySearch) adoptState(state *mls.Group) {
 }
 
 // searchCommit advances past a commit for which no member state could be built,
-// and reports whether its commit secret is known nevertheless. That is stricter
-// than deriving the epoch secret, which also needs the init secret.
+// and reports whether its commit secret is known nevertheless, or a held key is
+// still in the tree. That is stricter than deriving the epoch secret, which also
+// needs the init secret.
 func (s *keySearch) searchCommit(commit *mls.Message, proposals []*mls.Message) (summary *mls.CommitSummary, isExposed bool, err error) {
 	heldPreviousEpoch, previousTranscriptHash := s.state != nil, s.public.Context().ConfirmedTranscriptHash
 	if s.public, summary, err = s.public.ProcessCommit(commit, proposals); err != nil {
@@ -63,7 +64,8 @@ func (s *keySearch) searchCommit(commit *mls.Message, proposals []*mls.Message) 
 	for _, proposal := range proposals {
 		published = append(published, proposal.Marshal()...)
 	}
-	if heldPreviousEpoch {
+	searchesTree := heldPreviousEpoch || slices.ContainsFunc(slices.Concat(summary.Added, summary.Updated, summary.Removed), s.device.isOwnChange)
+	if searchesTree {
 		if err := s.collectKeys(); err != nil {
 			return nil, false, err
 		}
@@ -72,15 +74,17 @@ func (s *keySearch) searchCommit(commit *mls.Message, proposals []*mls.Message) 
 		}
 	}
 	for _, key := range s.keys {
-		key.isPublished = key.isPublished || bytes.Contains(published, key.Public)
+		if bytes.Contains(published, key.Public) {
+			key.isPublished, isExposed = true, searchesTree
+		}
 	}
 	path := commit.Public.Commit.Path
-	if path == nil {
-		return summary, heldPreviousEpoch, nil
+	if isExposed || path == nil {
+		return summary, isExposed || heldPreviousEpoch, nil
 	}
 	provisional := *s.public.Context()
 	provisional.ConfirmedTranscriptHash = previousTranscriptHash
-	return summary, s.decryptsAnyPathSecret(path, &provisional, heldPreviousEpoch), nil
+	return summary, s.decryptsAnyPathSecret(path, &provisional, searchesTree), nil
 }
 
 func (s *keySearch) collectKeys() error {
@@ -101,10 +105,10 @@ func (s *keySearch) collectKeys() error {
 	return nil
 }
 
-func (s *keySearch) decryptsAnyPathSecret(path *mls.UpdatePath, provisional *mls.GroupContext, isFirstRefusal bool) bool {
+func (s *keySearch) decryptsAnyPathSecret(path *mls.UpdatePath, provisional *mls.GroupContext, mayTryEveryKey bool) bool {
 	ciphertexts, context := listCiphertexts(path), provisional.Marshal()
 	trialCount := int64(len(ciphertexts) * len(s.keys))
-	isExhaustive := isFirstRefusal && trialCount <= maxExhaustiveTrialsPerCommit &&
+	isExhaustive := mayTryEveryKey && trialCount <= maxExhaustiveTrialsPerCommit &&
 		s.device.exhaustiveTrialCount.Add(trialCount) <= maxExhaustiveTrialsPerDevice
 	for _, key := range s.keys {
 		if !key.isPublished && !isExhaustive {

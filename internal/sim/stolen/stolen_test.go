@@ -124,7 +124,7 @@ func TestExposureEndsOnlyWithInnerRemove(t *testing.T) {
 		f.appendPhoneCommit()
 		f.appendProbe()
 		count := mustSucceed(f.stolen.ReadAccountLog(f.accountLog))
-		exposure := mustSucceed(f.stolen.ReadGroupLog(f.groupID[:], f.groupLog, nil, f.probes))
+		exposure := mustSucceed(f.stolen.ReadGroupLog(f.groupID[:], f.groupLog, nil))
 		if count != test.expectedRevocationCount || exposure.HighestEpoch != test.expectedEpoch ||
 			!slices.Equal(exposure.DecryptedSequences, f.probes[:test.expectedProbeCount]) {
 			t.Errorf("revocation count %d and exposure %+v do not match %+v", count, exposure, test)
@@ -139,7 +139,7 @@ func TestRefreshFromHeldOperationSecretIsExposed(t *testing.T) {
 	}, f.shared.Context()))
 	commit := mustSucceed(f.shared.Commit(mls.CommitOptions{Leaf: mls.LeafOptions{Extensions: mls.Extensions{}}, PathSecret: reused.PathSecret}))
 	f.appendRecord(korvelv1.Record_COMMIT, 1, commit.Message.Marshal())
-	if exposure := mustSucceed(f.stolen.ReadGroupLog(f.groupID[:], f.groupLog, nil, nil)); exposure.HighestEpoch != 2 {
+	if exposure := mustSucceed(f.stolen.ReadGroupLog(f.groupID[:], f.groupLog, nil)); exposure.HighestEpoch != 2 {
 		t.Errorf("highest exposed epoch is %d, expected 2", exposure.HighestEpoch)
 	}
 }
@@ -173,7 +173,7 @@ func TestEveryActionWritesAfterLockoutAndKeepsItsSecrets(t *testing.T) {
 			t.Errorf("%s: the peer gets summary %v and error %v", name, summary, err)
 		}
 		f.appendRecord(korvelv1.Record_COMMIT, 1, body)
-		if exposure := mustSucceed(f.stolen.ReadGroupLog(f.groupID[:], f.groupLog, nil, nil)); exposure.HighestEpoch != 2 {
+		if exposure := mustSucceed(f.stolen.ReadGroupLog(f.groupID[:], f.groupLog, nil)); exposure.HighestEpoch != 2 {
 			t.Errorf("%s: highest exposed epoch is %d, expected 2", name, exposure.HighestEpoch)
 		}
 	}

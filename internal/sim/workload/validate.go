@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -160,6 +161,10 @@ func (v *validator) checkRevocation(path string, r *Revocation, duration time.Du
 	checkBounds(v, path+"users", r.UserCount, 1, maxCount)
 	checkBounds(v, path+"groups (which includes the hot groups)", r.GroupCount, max(hotGroupCount, 1), 1_000_000)
 	checkBounds(v, path+"devices", r.DeviceCount, 1, korvelv1.MaxDevices)
+	r.StolenDeviceCount = *cmp.Or(r.RawStolenDeviceCount, new(1))
+	checkBounds(v, path+"stolen_devices", r.StolenDeviceCount, 1, max(r.DeviceCount, 1))
+	r.SiblingCryptography = cmp.Or(r.SiblingCryptography, CryptographyNative)
+	v.checkChoice(path+"sibling_cryptography", r.SiblingCryptography, CryptographyNative, CryptographyPortable)
 	checkBounds(v, path+"sibling_cores", r.SiblingCores, 1, 1024)
 	checkBounds(v, path+"sibling_mbit_per_second", r.SiblingMbitPerSecond, 0.01, 1e6)
 	checkBounds(v, path+"missed_commits", r.MissedCommits, 0, maxCount)
@@ -184,7 +189,7 @@ func (v *validator) checkRevocation(path string, r *Revocation, duration time.Du
 func MissesCommits(state string) bool { return state != SiblingOnline && state != SiblingCold }
 
 func (v *validator) expandSiblingStates(path string, r *Revocation) {
-	siblingCount := min(max(r.DeviceCount-1, 0), korvelv1.MaxDevices)
+	siblingCount := min(max(r.DeviceCount-r.StolenDeviceCount, 0), korvelv1.MaxDevices)
 	values, isList := r.RawSiblingState.([]any)
 	if !isList {
 		values = []any{r.RawSiblingState}
@@ -197,7 +202,7 @@ func (v *validator) expandSiblingStates(path string, r *Revocation) {
 		r.SiblingStates = slices.Repeat(r.SiblingStates, siblingCount)
 	}
 	v.require(len(r.SiblingStates) == siblingCount,
-		"%ssibling_state has %d values, expected %d (devices - 1)", path, len(r.SiblingStates), siblingCount)
+		"%ssibling_state has %d values, expected %d (devices - stolen_devices)", path, len(r.SiblingStates), siblingCount)
 }
 
 func (v *validator) checkFault(path string, f Fault, w *Workload) {

@@ -34,6 +34,12 @@ const (
 	SiblingOffline  = "offline"
 )
 
+// Values of Revocation.SiblingCryptography.
+const (
+	CryptographyNative   = "native"
+	CryptographyPortable = "portable"
+)
+
 // Values of Fault.Kind.
 const (
 	FaultKill      = "kill"
@@ -171,11 +177,15 @@ type Revocation struct {
 	GroupCount  int      `toml:"groups"`
 	DeviceCount int      `toml:"devices"`
 	ReportedBy  string   `toml:"reported_by"`
+	// RawStolenDeviceCount is nil without the key. Parse resolves it into StolenDeviceCount.
+	RawStolenDeviceCount *int `toml:"stolen_devices"`
+	StolenDeviceCount    int  `toml:"-"`
 	// RawSiblingState is a string or a list of strings. Parse expands it into SiblingStates.
 	RawSiblingState any `toml:"sibling_state"`
 	// SiblingStates has one value for each sibling, the reporter first.
 	SiblingStates        []string `toml:"-"`
 	SiblingCores         int      `toml:"sibling_cores"`
+	SiblingCryptography  string   `toml:"sibling_cryptography"`
 	SiblingRoundTrip     Duration `toml:"sibling_round_trip"`
 	SiblingMbitPerSecond float64  `toml:"sibling_mbit_per_second"`
 	MissedCommits        int      `toml:"missed_commits"`

@@ -1,0 +1,136 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/sim/audit"
+	"korvel.example/korvel/internal/sim/observe"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	// stallTimeout is how long no device of the worker must advance before the missing messages count as
+	// undelivered. It exceeds the SDK's ping interval plus its longest retry delay.
+	stallTimeout       = 30 * time.Second
+	cursorPollInterval = 100 * time.Millisecond
+)
+
+// follower is a connected device, in this process or in its own.
+type follower struct {
+	*simulatedDevice
+	// readCursors is observe.ReadCursors for the device. It causes no request to the service.
+	readCursors func(context.Context, []deviceengine.GroupID) (observe.Cursors, error)
+	// cursors holds the groups in which the device may lack a message.
+	cursors observe.Cursors
+}
+
+// logTail describes the records of a group after the lowest cursor of the local followers.
+type logTail struct {
+	id                          deviceengine.GroupID
+	reader                      int
+	cursor, lastMessageSequence uint64
+}
+
+func (w *worker) listFollowers() (followers []*follower) {
+	for _, d := range w.listOnlineDevices() {
+		readCursors := func(_ context.Context, groups []deviceengine.GroupID) (observe.Cursors, error) {
+			return observe.ReadCursors(d.Device, groups), nil
+		}
+		followers = append(followers, &follower{simulatedDevice: d, readCursors: readCursors})
+	}
+	for _, r := range w.revocations {
+		for _, s := range r.siblings {
+			if process := s.getLiveProcess(); process != nil {
+				followers = append(followers, &follower{simulatedDevice: s.simulatedDevice, readCursors: process.ReadCursors})
+			}
+		}
+	}
+	return followers
+}
+
+// waitForPushes waits until every connected device has reached the last message of each group by itself,
+// and records where one has not (P7). It must precede the syncs, which would hide a lost push.
+func (v *verifier) waitForPushes(ctx context.Context) error {
+	followers := v.listFollowers()
+	err := newReportingStep(v.worker, "read cursors", followers, func(ctx context.Context, f *follower) (err error) {
+		f.cursors, err = f.readCursors(ctx, nil)
+		return err
+	})(ctx)
+	if err != nil {
+		return err
+	}
+	tails := map[deviceengine.GroupID]*logTail{}
+	for _, f := range followers {
+		for id, cursor := range f.cursors {
+			if tails[id] == nil || cursor < tails[id].cursor {
+				tails[id] = &logTail{id: id, reader: f.user, cursor: cursor}
+			}
+		}
+	}
+	if err := newReportingStep(v.worker, "read log tails", slices.Collect(maps.Values(tails)), v.readTail)(ctx); err != nil {
+		return err
+	}
+	describeProgress := func() string { return fmt.Sprintf("%d devices", len(followers)) }
+	return v.runWithProgress("wait for pushes", describeProgress, func() error {
+		v.reportError("wait for pushes", waitForFollowers(ctx, followers, tails))
+		return ctx.Err()
+	})
+}
+
+func (v *verifier) readTail(ctx context.Context, tail *logTail) error {
+	records, err := audit.FetchGroupLog(ctx, v.getSession(tail.reader), tail.id[:], tail.cursor)
+	for _, record := range records {
+		if record.Kind == korvelv1.Record_MESSAGE {
+			tail.lastMessageSequence = record.Sequence
+		}
+	}
+	if korvelv1.GetErrorCode(err) == korvelv1.Error_NOT_MEMBER {
+		return nil
+	}
+	return err
+}
+
+func waitForFollowers(ctx context.Context, followers []*follower, tails map[deviceengine.GroupID]*logTail) error {
+	followers = slices.Clone(followers)
+	for deadline := time.Now().Add(stallTimeout); ; sleepFor(ctx, cursorPollInterval) {
+		isLastPoll := time.Now().After(deadline)
+		for _, f := range followers {
+			hasAdvanced, err := f.pollCursors(ctx, tails)
+			if err != nil {
+				return err
+			} else if hasAdvanced {
+				deadline, isLastPoll = time.Now().Add(stallTimeout), false
+			}
+		}
+		followers = slices.DeleteFunc(followers, func(f *follower) bool { return len(f.cursors) == 0 })
+		if len(followers) == 0 || ctx.Err() != nil {
+			return ctx.Err()
+		} else if isLastPoll {
+			break
+		}
+	}
+	for _, f := range followers {
+		f.streamMutex.Lock()
+		for id := range f.cursors {
+			f.getStream(observe.GetGroupKey(id[:])).StalledSequence = tails[id].lastMessageSequence
+		}
+		f.streamMutex.Unlock()
+	}
+	return nil
+}
+
+// pollCursors drops the groups that are complete, and reads the cursors of the others again.
+func (f *follower) pollCursors(ctx context.Context, tails map[deviceengine.GroupID]*logTail) (hasAdvanced bool, err error) {
+	maps.DeleteFunc(f.cursors, func(id deviceengine.GroupID, cursor uint64) bool { return cursor >= tails[id].lastMessageSequence })
+	if len(f.cursors) == 0 {
+		return false, nil
+	}
+	previous := f.cursors
+	f.cursors, err = f.readCursors(ctx, slices.Collect(maps.Keys(previous)))
+	return !maps.Equal(previous, f.cursors), err
+}

@@ -1,0 +1,34 @@
+package runner
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/sim/observe"
+)
+
+func TestOnlyAFollowerThatStopsAdvancingIsStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lastMessageSequence = 10
+		var group deviceengine.GroupID
+		start := time.Now()
+		// The cursor advances once in two thirds of stallTimeout, up to maxCursor.
+		newFollower := func(maxCursor uint64) *follower {
+			readCursors := func(context.Context, []deviceengine.GroupID) (observe.Cursors, error) {
+				return observe.Cursors{group: min(uint64(time.Since(start)/(stallTimeout*2/3)), maxCursor)}, nil
+			}
+			return &follower{simulatedDevice: &simulatedDevice{}, readCursors: readCursors, cursors: observe.Cursors{group: 0}}
+		}
+		slow, stalled := newFollower(lastMessageSequence), newFollower(lastMessageSequence-1)
+		tails := map[deviceengine.GroupID]*logTail{group: {lastMessageSequence: lastMessageSequence}}
+		if err := waitForFollowers(t.Context(), []*follower{slow, stalled}, tails); err != nil {
+			t.Fatal(err)
+		}
+		if first, second := slow.getStream(0).StalledSequence, stalled.getStream(0).StalledSequence; first != 0 || second != lastMessageSequence {
+			t.Errorf("stalled sequences are %d and %d, expected 0 and %d", first, second, lastMessageSequence)
+		}
+	})
+}
