@@ -42,6 +42,8 @@ const (
 	RestoreStep_APPLY_MEMBERS RestoreStep_Kind = 6
 	// Account shard: completes each account, and returns the seals that the groups need.
 	RestoreStep_RESTORE_ACCOUNTS RestoreStep_Kind = 7
+	// Group shard: applies seals.
+	RestoreStep_APPLY_SEALS RestoreStep_Kind = 8
 )
 
 // Enum value maps for RestoreStep_Kind.
@@ -55,6 +57,7 @@ var (
 		5: "LIST_MEMBERS",
 		6: "APPLY_MEMBERS",
 		7: "RESTORE_ACCOUNTS",
+		8: "APPLY_SEALS",
 	}
 	RestoreStep_Kind_value = map[string]int32{
 		"GET_INCARNATION":  0,
@@ -65,6 +68,7 @@ var (
 		"LIST_MEMBERS":     5,
 		"APPLY_MEMBERS":    6,
 		"RESTORE_ACCOUNTS": 7,
+		"APPLY_SEALS":      8,
 	}
 )
 
@@ -109,7 +113,8 @@ type RestoreStep struct {
 	// With RESTORE_ACCOUNTS: the shard's ledger is lost.
 	RevokesAllDevices bool `protobuf:"varint,6,opt,name=revokes_all_devices,json=revokesAllDevices,proto3" json:"revokes_all_devices,omitempty"`
 	// With RESTORE_ACCOUNTS: one element for each group shard.
-	IsGroupShardRolledBack []bool `protobuf:"varint,7,rep,packed,name=is_group_shard_rolled_back,json=isGroupShardRolledBack,proto3" json:"is_group_shard_rolled_back,omitempty"`
+	IsGroupShardRolledBack []bool         `protobuf:"varint,7,rep,packed,name=is_group_shard_rolled_back,json=isGroupShardRolledBack,proto3" json:"is_group_shard_rolled_back,omitempty"`
+	Seals                  []*SealRequest `protobuf:"bytes,8,rep,name=seals,proto3" json:"seals,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -189,6 +194,13 @@ func (x *RestoreStep) GetRevokesAllDevices() bool {
 func (x *RestoreStep) GetIsGroupShardRolledBack() []bool {
 	if x != nil {
 		return x.IsGroupShardRolledBack
+	}
+	return nil
+}
+
+func (x *RestoreStep) GetSeals() []*SealRequest {
+	if x != nil {
+		return x.Seals
 	}
 	return nil
 }
@@ -283,7 +295,7 @@ var File_internal_servicepb_restore_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_restore_proto_rawDesc = "" +
 	"\n" +
-	" internal/servicepb/restore.proto\x12\x0ekorvel.service\x1a internal/servicepb/service.proto\"\xea\x03\n" +
+	" internal/servicepb/restore.proto\x12\x0ekorvel.service\x1a internal/servicepb/service.proto\"\xae\x04\n" +
 	"\vRestoreStep\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .korvel.service.RestoreStep.KindR\x04kind\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
@@ -291,7 +303,8 @@ const file_internal_servicepb_restore_proto_rawDesc = "" +
 	"\areports\x18\x04 \x03(\v2 .korvel.service.MembershipReportR\areports\x12$\n" +
 	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\x12.\n" +
 	"\x13revokes_all_devices\x18\x06 \x01(\bR\x11revokesAllDevices\x12:\n" +
-	"\x1ais_group_shard_rolled_back\x18\a \x03(\bR\x16isGroupShardRolledBack\"\x9c\x01\n" +
+	"\x1ais_group_shard_rolled_back\x18\a \x03(\bR\x16isGroupShardRolledBack\x121\n" +
+	"\x05seals\x18\b \x03(\v2\x1b.korvel.service.SealRequestR\x05seals\"\xad\x01\n" +
 	"\x04Kind\x12\x13\n" +
 	"\x0fGET_INCARNATION\x10\x00\x12\t\n" +
 	"\x05BEGIN\x10\x01\x12\x11\n" +
@@ -300,7 +313,8 @@ const file_internal_servicepb_restore_proto_rawDesc = "" +
 	"\x0eRESTORE_GROUPS\x10\x04\x12\x10\n" +
 	"\fLIST_MEMBERS\x10\x05\x12\x11\n" +
 	"\rAPPLY_MEMBERS\x10\x06\x12\x14\n" +
-	"\x10RESTORE_ACCOUNTS\x10\a\"\x9c\x02\n" +
+	"\x10RESTORE_ACCOUNTS\x10\a\x12\x0f\n" +
+	"\vAPPLY_SEALS\x10\b\"\x9c\x02\n" +
 	"\rRestoreResult\x12\x1f\n" +
 	"\vnext_cursor\x18\x01 \x01(\fR\n" +
 	"nextCursor\x12:\n" +
@@ -334,13 +348,14 @@ var file_internal_servicepb_restore_proto_goTypes = []any{
 var file_internal_servicepb_restore_proto_depIdxs = []int32{
 	0, // 0: korvel.service.RestoreStep.kind:type_name -> korvel.service.RestoreStep.Kind
 	3, // 1: korvel.service.RestoreStep.reports:type_name -> korvel.service.MembershipReport
-	3, // 2: korvel.service.RestoreResult.reports:type_name -> korvel.service.MembershipReport
-	4, // 3: korvel.service.RestoreResult.seals:type_name -> korvel.service.SealRequest
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 2: korvel.service.RestoreStep.seals:type_name -> korvel.service.SealRequest
+	3, // 3: korvel.service.RestoreResult.reports:type_name -> korvel.service.MembershipReport
+	4, // 4: korvel.service.RestoreResult.seals:type_name -> korvel.service.SealRequest
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_restore_proto_init() }

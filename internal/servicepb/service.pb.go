@@ -425,8 +425,10 @@ type MembershipReport struct {
 	Membership *v1.Membership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The attempt that is now applied or barred, if any.
 	ClosedAttempt *JoinAttempt `protobuf:"bytes,3,opt,name=closed_attempt,json=closedAttempt,proto3" json:"closed_attempt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a restore: the highest revocation count of user that the group's shard has seen.
+	KnownRevocationCount uint64 `protobuf:"varint,15,opt,name=known_revocation_count,json=knownRevocationCount,proto3" json:"known_revocation_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MembershipReport) Reset() {
@@ -478,6 +480,13 @@ func (x *MembershipReport) GetClosedAttempt() *JoinAttempt {
 		return x.ClosedAttempt
 	}
 	return nil
+}
+
+func (x *MembershipReport) GetKnownRevocationCount() uint64 {
+	if x != nil {
+		return x.KnownRevocationCount
+	}
+	return 0
 }
 
 type MembershipReports struct {
@@ -1832,13 +1841,14 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x12PrepareJoinRequest\x121\n" +
 	"\x05joins\x18\x01 \x03(\v2\x1b.korvel.service.PrepareJoinR\x05joins\"=\n" +
 	"\x13PrepareJoinResponse\x12&\n" +
-	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xa1\x01\n" +
+	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xd7\x01\n" +
 	"\x10MembershipReport\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x125\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x15.korvel.v1.MembershipR\n" +
 	"membership\x12B\n" +
-	"\x0eclosed_attempt\x18\x03 \x01(\v2\x1b.korvel.service.JoinAttemptR\rclosedAttempt\"O\n" +
+	"\x0eclosed_attempt\x18\x03 \x01(\v2\x1b.korvel.service.JoinAttemptR\rclosedAttempt\x124\n" +
+	"\x16known_revocation_count\x18\x0f \x01(\x04R\x14knownRevocationCount\"O\n" +
 	"\x11MembershipReports\x12:\n" +
 	"\areports\x18\x01 \x03(\v2 .korvel.service.MembershipReportR\areports\"M\n" +
 	"\x12ResolveJoinRequest\x127\n" +

@@ -172,6 +172,7 @@ func (m *MembershipReport) CloneVT() *MembershipReport {
 	r := new(MembershipReport)
 	r.User = m.User
 	r.ClosedAttempt = m.ClosedAttempt.CloneVT()
+	r.KnownRevocationCount = m.KnownRevocationCount
 	if rhs := m.Membership; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Membership }); ok {
 			r.Membership = vtpb.CloneVT()
@@ -1145,6 +1146,11 @@ func (m *MembershipReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KnownRevocationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownRevocationCount))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.ClosedAttempt != nil {
 		size, err := m.ClosedAttempt.MarshalToSizedBufferVT(dAtA[:i])
@@ -2704,6 +2710,9 @@ func (m *MembershipReport) SizeVT() (n int) {
 		l = m.ClosedAttempt.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.KnownRevocationCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownRevocationCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4171,6 +4180,25 @@ func (m *MembershipReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownRevocationCount", wireType)
+			}
+			m.KnownRevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownRevocationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -156,8 +156,10 @@ type Account struct {
 	MinCredentialEpoch uint64 `protobuf:"varint,50,opt,name=min_credential_epoch,json=minCredentialEpoch,proto3" json:"min_credential_epoch,omitempty"`
 	// The time at which a restore last reopened a revocation.
 	ReopenedUnixMs int64 `protobuf:"varint,51,opt,name=reopened_unix_ms,json=reopenedUnixMs,proto3" json:"reopened_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sequences after trimmed_sequence that restores have skipped.
+	SkippedSequenceCount uint64 `protobuf:"varint,52,opt,name=skipped_sequence_count,json=skippedSequenceCount,proto3" json:"skipped_sequence_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -375,6 +377,13 @@ func (x *Account) GetMinCredentialEpoch() uint64 {
 func (x *Account) GetReopenedUnixMs() int64 {
 	if x != nil {
 		return x.ReopenedUnixMs
+	}
+	return 0
+}
+
+func (x *Account) GetSkippedSequenceCount() uint64 {
+	if x != nil {
+		return x.SkippedSequenceCount
 	}
 	return 0
 }
@@ -2126,7 +2135,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vaudit_count\x18\x04 \x01(\x04R\n" +
 	"auditCount\x12 \n" +
 	"\vincarnation\x18\x0e \x01(\x04R\vincarnation\x121\n" +
-	"\x14rollback_incarnation\x18\x0f \x01(\x04R\x13rollbackIncarnation\"\x9d\t\n" +
+	"\x14rollback_incarnation\x18\x0f \x01(\x04R\x13rollbackIncarnation\"\xd3\t\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
 	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12%\n" +
@@ -2157,7 +2166,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x05seals\x18\x17 \x03(\v2\x1c.korvel.account.SealProgressR\x05seals\x12(\n" +
 	"\x10has_been_evicted\x18\x18 \x01(\bR\x0ehasBeenEvicted\x120\n" +
 	"\x14min_credential_epoch\x182 \x01(\x04R\x12minCredentialEpoch\x12(\n" +
-	"\x10reopened_unix_ms\x183 \x01(\x03R\x0ereopenedUnixMs\"\xc0\x01\n" +
+	"\x10reopened_unix_ms\x183 \x01(\x03R\x0ereopenedUnixMs\x124\n" +
+	"\x16skipped_sequence_count\x184 \x01(\x04R\x14skippedSequenceCount\"\xc0\x01\n" +
 	"\fSealProgress\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12K\n" +
 	"\x0funsealed_shards\x18\x02 \x03(\v2\".korvel.account.SealProgress.ShardR\x0eunsealedShards\x1a8\n" +

@@ -67,6 +67,7 @@ func (m *Account) CloneVT() *Account {
 	r.HasBeenEvicted = m.HasBeenEvicted
 	r.MinCredentialEpoch = m.MinCredentialEpoch
 	r.ReopenedUnixMs = m.ReopenedUnixMs
+	r.SkippedSequenceCount = m.SkippedSequenceCount
 	if rhs := m.ActiveKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1035,6 +1036,13 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SkippedSequenceCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedSequenceCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ReopenedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReopenedUnixMs))
@@ -3228,6 +3236,9 @@ func (m *Account) SizeVT() (n int) {
 	if m.ReopenedUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReopenedUnixMs))
 	}
+	if m.SkippedSequenceCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedSequenceCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4870,6 +4881,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReopenedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedSequenceCount", wireType)
+			}
+			m.SkippedSequenceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedSequenceCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -112,9 +112,11 @@ type State struct {
 	LastIndex uint64 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	TickCount uint64 `protobuf:"varint,3,opt,name=tick_count,json=tickCount,proto3" json:"tick_count,omitempty"`
 	// A majority of the replicas' nodes have stored a Head of the shard.
-	IsReplicated  bool `protobuf:"varint,4,opt,name=is_replicated,json=isReplicated,proto3" json:"is_replicated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReplicated bool `protobuf:"varint,4,opt,name=is_replicated,json=isReplicated,proto3" json:"is_replicated,omitempty"`
+	// Set from an Advance with follows_loss until the fence is lifted.
+	HasLostEntries bool `protobuf:"varint,5,opt,name=has_lost_entries,json=hasLostEntries,proto3" json:"has_lost_entries,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -171,6 +173,13 @@ func (x *State) GetTickCount() uint64 {
 func (x *State) GetIsReplicated() bool {
 	if x != nil {
 		return x.IsReplicated
+	}
+	return false
+}
+
+func (x *State) GetHasLostEntries() bool {
+	if x != nil {
+		return x.HasLostEntries
 	}
 	return false
 }
@@ -770,14 +779,15 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"tick_count\x18\x03 \x01(\x04R\ttickCount\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12!\n" +
-	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\"\x86\x01\n" +
+	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\"\xb0\x01\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1d\n" +
 	"\n" +
 	"tick_count\x18\x03 \x01(\x04R\ttickCount\x12#\n" +
-	"\ris_replicated\x18\x04 \x01(\bR\fisReplicated\"\x80\x01\n" +
+	"\ris_replicated\x18\x04 \x01(\bR\fisReplicated\x12(\n" +
+	"\x10has_lost_entries\x18\x05 \x01(\bR\x0ehasLostEntries\"\x80\x01\n" +
 	"\x04Head\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12$\n" +

@@ -53,6 +53,7 @@ func (m *State) CloneVT() *State {
 	r.LastIndex = m.LastIndex
 	r.TickCount = m.TickCount
 	r.IsReplicated = m.IsReplicated
+	r.HasLostEntries = m.HasLostEntries
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -391,6 +392,16 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasLostEntries {
+		i--
+		if m.HasLostEntries {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsReplicated {
 		i--
@@ -1011,6 +1022,9 @@ func (m *State) SizeVT() (n int) {
 	if m.IsReplicated {
 		n += 2
 	}
+	if m.HasLostEntries {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1505,6 +1519,26 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReplicated = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostEntries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostEntries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

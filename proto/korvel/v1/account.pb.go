@@ -730,8 +730,10 @@ type RevocationStatus struct {
 	UnsealedCount uint32 `protobuf:"varint,11,opt,name=unsealed_count,json=unsealedCount,proto3" json:"unsealed_count,omitempty"`
 	// The part of refreshed_count that other members' commits carried.
 	DelegatedCount uint32 `protobuf:"varint,12,opt,name=delegated_count,json=delegatedCount,proto3" json:"delegated_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The incarnation of the latest restore that brought a stale leaf back. Only that undoes done.
+	ReopenedIncarnation uint64 `protobuf:"varint,20,opt,name=reopened_incarnation,json=reopenedIncarnation,proto3" json:"reopened_incarnation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RevocationStatus) Reset() {
@@ -844,6 +846,13 @@ func (x *RevocationStatus) GetUnsealedCount() uint32 {
 func (x *RevocationStatus) GetDelegatedCount() uint32 {
 	if x != nil {
 		return x.DelegatedCount
+	}
+	return 0
+}
+
+func (x *RevocationStatus) GetReopenedIncarnation() uint64 {
+	if x != nil {
+		return x.ReopenedIncarnation
 	}
 	return 0
 }
@@ -2189,7 +2198,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10AWAITING_REFRESH\x10\x02\x12\x13\n" +
 	"\x0fJOIN_UNRESOLVED\x10\x03\x12\x15\n" +
 	"\x11EVICTION_PROPOSED\x10\x04\x12\x11\n" +
-	"\rAWAITING_SEAL\x10\x05\"\xcc\x03\n" +
+	"\rAWAITING_SEAL\x10\x05\"\xff\x03\n" +
 	"\x10RevocationStatus\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x1d\n" +
 	"\n" +
@@ -2204,7 +2213,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x06sealed\x18\n" +
 	" \x01(\bR\x06sealed\x12%\n" +
 	"\x0eunsealed_count\x18\v \x01(\rR\runsealedCount\x12'\n" +
-	"\x0fdelegated_count\x18\f \x01(\rR\x0edelegatedCount\"\xae\x04\n" +
+	"\x0fdelegated_count\x18\f \x01(\rR\x0edelegatedCount\x121\n" +
+	"\x14reopened_incarnation\x18\x14 \x01(\x04R\x13reopenedIncarnation\"\xae\x04\n" +
 	"\rAccountUpdate\x12#\n" +
 	"\rhead_sequence\x18\x01 \x01(\x04R\fheadSequence\x122\n" +
 	"\arecords\x18\x02 \x03(\v2\x18.korvel.v1.AccountRecordR\arecords\x128\n" +

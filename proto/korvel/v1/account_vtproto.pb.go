@@ -172,6 +172,7 @@ func (m *RevocationStatus) CloneVT() *RevocationStatus {
 	r.Sealed = m.Sealed
 	r.UnsealedCount = m.UnsealedCount
 	r.DelegatedCount = m.DelegatedCount
+	r.ReopenedIncarnation = m.ReopenedIncarnation
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1069,6 +1070,13 @@ func (m *RevocationStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReopenedIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReopenedIncarnation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.DelegatedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelegatedCount))
@@ -2507,6 +2515,9 @@ func (m *RevocationStatus) SizeVT() (n int) {
 	}
 	if m.DelegatedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DelegatedCount))
+	}
+	if m.ReopenedIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReopenedIncarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4138,6 +4149,25 @@ func (m *RevocationStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DelegatedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReopenedIncarnation", wireType)
+			}
+			m.ReopenedIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReopenedIncarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1967,8 +1967,10 @@ type LeaseRepairRequest struct {
 	Release bool `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`
 	// With release: the device has rebuilt the group after the RESTORE record at this sequence.
 	RebuiltSequence uint64 `protobuf:"varint,10,opt,name=rebuilt_sequence,json=rebuiltSequence,proto3" json:"rebuilt_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Grant the lease exactly if the group awaits a rebuild, whatever after_sequence is.
+	OnlyForRebuild bool `protobuf:"varint,11,opt,name=only_for_rebuild,json=onlyForRebuild,proto3" json:"only_for_rebuild,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LeaseRepairRequest) Reset() {
@@ -2020,6 +2022,13 @@ func (x *LeaseRepairRequest) GetRebuiltSequence() uint64 {
 		return x.RebuiltSequence
 	}
 	return 0
+}
+
+func (x *LeaseRepairRequest) GetOnlyForRebuild() bool {
+	if x != nil {
+		return x.OnlyForRebuild
+	}
+	return false
 }
 
 type LeaseRepairResponse struct {
@@ -2325,12 +2334,13 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x06pruned\x18\x03 \x01(\bR\x06pruned\x12#\n" +
 	"\rhead_sequence\x18\x04 \x01(\x04R\fheadSequence\x12\x1f\n" +
 	"\vreserved_ms\x18\x05 \x01(\rR\n" +
-	"reservedMs\"\x80\x01\n" +
+	"reservedMs\"\xaa\x01\n" +
 	"\x12LeaseRepairRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\bR\arelease\x12)\n" +
 	"\x10rebuilt_sequence\x18\n" +
-	" \x01(\x04R\x0frebuiltSequence\"\xb1\x01\n" +
+	" \x01(\x04R\x0frebuiltSequence\x12(\n" +
+	"\x10only_for_rebuild\x18\v \x01(\bR\x0eonlyForRebuild\"\xb1\x01\n" +
 	"\x13LeaseRepairResponse\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\bR\agranted\x120\n" +
 	"\x14latest_join_sequence\x18\x02 \x01(\x04R\x12latestJoinSequence\x12)\n" +

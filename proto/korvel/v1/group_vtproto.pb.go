@@ -740,6 +740,7 @@ func (m *LeaseRepairRequest) CloneVT() *LeaseRepairRequest {
 	r.AfterSequence = m.AfterSequence
 	r.Release = m.Release
 	r.RebuiltSequence = m.RebuiltSequence
+	r.OnlyForRebuild = m.OnlyForRebuild
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2448,6 +2449,16 @@ func (m *LeaseRepairRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyForRebuild {
+		i--
+		if m.OnlyForRebuild {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.RebuiltSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebuiltSequence))
 		i--
@@ -3240,6 +3251,9 @@ func (m *LeaseRepairRequest) SizeVT() (n int) {
 	}
 	if m.RebuiltSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RebuiltSequence))
+	}
+	if m.OnlyForRebuild {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7277,6 +7291,26 @@ func (m *LeaseRepairRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyForRebuild", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyForRebuild = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,282 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvel.example/korvel/internal/ledger/ledgerpb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
+)
+
+const (
+	// maxHeldRequests bounds the requests that wait for a new leader's comparison with the copies.
+	maxHeldRequests   = 1 << 14
+	comparisonTimeout = time.Second
+)
+
+// WrapFactory puts the ledger and the fence around the services of factory. The replicas must have the
+// method ListMemberNodes. To the service, a fenced leader is a follower that receives only
+// servicepb.MethodRestore.
+func WrapFactory(factory shard.ServiceFactory, logger *slog.Logger) shard.ServiceFactory {
+	return func(replica shard.Replica, router shard.Router) shard.Service {
+		g := &guard{
+			replica: replica.(listingReplica), router: router, fenceChanged: make(chan struct{}, 1),
+			logger: logger.With("shard", replica.ShardID().String()),
+		}
+		g.Service = factory(&guardedReplica{replica, g}, router)
+		return g
+	}
+}
+
+type listingReplica interface {
+	shard.Replica
+	ListMemberNodes() (voters, learners []shard.NodeID)
+}
+
+// guard is the shard.Service that the host sees.
+type guard struct {
+	shard.Service
+	replica listingReplica
+	router  shard.Router
+	logger  *slog.Logger
+	// needsTick is set by each of the service's commands, and cleared by a tick.
+	needsTick    atomic.Bool
+	fenceChanged chan struct{}
+	// replicator belongs to the latest period in which this replica served.
+	replicator atomic.Pointer[replicator]
+
+	mutex sync.Mutex
+	// refusal is set while this replica leads a fenced shard.
+	refusal error
+	held    []shard.Request
+}
+
+// guardedReplica is the shard.Replica that the service sees.
+type guardedReplica struct {
+	shard.Replica
+	guard *guard
+}
+
+func (r *guardedReplica) LeaderContext() context.Context { return r.guard.getServingContext() }
+
+// WaitForReplication returns once a majority of the shard's nodes have stored the entries that replica
+// has applied. It returns nil at once for a service that WrapFactory has not wrapped.
+func WaitForReplication(ctx context.Context, replica shard.Replica) error {
+	guarded, isGuarded := replica.(*guardedReplica)
+	if !isGuarded {
+		return nil
+	}
+	if current := guarded.guard.replicator.Load(); current != nil {
+		return current.waitForMajority(ctx)
+	}
+	return errLeadershipEnded
+}
+
+func (g *guard) getServingContext() context.Context {
+	if current := g.replicator.Load(); current != nil && current.ctx.Err() == nil {
+		return current.ctx
+	}
+	return nil
+}
+
+func (g *guard) Apply(store shard.Store, encoded []byte) any {
+	if len(encoded) == 0 || encoded[0] != shard.ReservedPrefix {
+		if !g.needsTick.Load() {
+			g.needsTick.Store(true)
+		}
+		return g.Service.Apply(store, encoded)
+	}
+	command := &ledgerpb.Command{}
+	requireCoded(command.UnmarshalVT(encoded[1:]))
+	applyCommand(store, g.Service, command)
+	if command.GetTick() != nil {
+		g.needsTick.Store(false)
+	} else {
+		sendSignal(g.fenceChanged)
+	}
+	return nil
+}
+
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func (g *guard) HandleRequest(request shard.Request) {
+	switch ctx := g.getServingContext(); {
+	case request.Method == Control.Method && (ctx != nil || len(request.Payload) > 0):
+		// A read of the status waits for the comparison with the copies, like the service's requests.
+		Control.ServeInGoroutine(request, g.executeCommand)
+	case ctx != nil:
+		request.Context = ctx
+		g.Service.HandleRequest(request)
+	case request.Context.Err() != nil:
+		request.Reply(nil, shard.ErrNotLeader)
+	default:
+		g.handleWhileClosed(request)
+	}
+}
+
+func (g *guard) handleWhileClosed(request shard.Request) {
+	g.mutex.Lock()
+	refusal, hasChanged := g.refusal, g.getServingContext() != nil || request.Context.Err() != nil
+	isHeld := refusal == nil && !hasChanged && len(g.held) < maxHeldRequests
+	if isHeld {
+		g.held = append(g.held, request)
+	}
+	g.mutex.Unlock()
+	switch {
+	case isHeld:
+	case hasChanged:
+		g.HandleRequest(request)
+	case refusal == nil:
+		request.Reply(nil, shard.ErrOverloaded)
+	case request.Method == Control.Method:
+		Control.ServeInGoroutine(request, g.executeCommand)
+	case request.Method == servicepb.MethodRestore:
+		g.Service.HandleRequest(request)
+	default:
+		request.Reply(nil, refusal)
+	}
+}
+
+// releaseRequests sets refusal, which may be nil, and handles the held requests again.
+func (g *guard) releaseRequests(refusal error) {
+	g.mutex.Lock()
+	held := g.held
+	g.held, g.refusal = nil, refusal
+	g.mutex.Unlock()
+	for _, request := range held {
+		g.HandleRequest(request)
+	}
+}
+
+func (g *guard) RunLeader(ctx context.Context) {
+	for ctx.Err() == nil {
+		status, err := g.readStatus()
+		switch {
+		case err != nil:
+			shard.SleepContext(ctx, retryDelay)
+		case status.RollbackCause != "":
+			g.refuseRequests(ctx, status.RollbackCause)
+		default:
+			g.verifyAndServe(ctx, status.State)
+		}
+		g.releaseRequests(nil)
+	}
+	g.releaseRequests(nil)
+}
+
+// refuseRequests returns when the fence may have been lifted.
+func (g *guard) refuseRequests(ctx context.Context, cause string) {
+	refusal := fmt.Errorf("%w: shard %s is fenced (%s) until the operator runs korvel backup resume",
+		shard.ErrNotApplied, g.replica.ShardID(), cause)
+	g.logger.Error("the shard is fenced until korvel backup resume has run", "cause", cause)
+	g.releaseRequests(refusal)
+	g.waitForFence(ctx, false)
+}
+
+// waitForFence returns when the shard's fence has the expected state, or when ctx ends.
+func (g *guard) waitForFence(ctx context.Context, expectsFence bool) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-g.fenceChanged:
+		}
+		if status, err := g.readStatus(); err == nil && (status.RollbackCause != "") == expectsFence {
+			return
+		}
+	}
+}
+
+// verifyAndServe runs the service until ctx ends or the shard is fenced.
+func (g *guard) verifyAndServe(ctx context.Context, state *ledgerpb.State) {
+	cause, isDecided := g.detectRollback(ctx, state)
+	if cause != "" {
+		g.fenceShard(ctx, cause)
+	}
+	if cause != "" || !isDecided {
+		shard.SleepContext(ctx, retryDelay)
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	current := newReplicator(ctx, g)
+	g.replicator.Store(current)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { g.Service.RunLeader(ctx) })
+	tasks.Go(current.runTicks)
+	tasks.Go(current.runSenders)
+	g.releaseRequests(nil)
+	g.waitForFence(ctx, true)
+	cancel()
+	tasks.Wait()
+}
+
+// detectRollback compares state with the voters' copies. It needs the answers of a majority, and of all
+// voters to conclude that none has a copy.
+func (g *guard) detectRollback(ctx context.Context, state *ledgerpb.State) (_ shard.RollbackCause, isDecided bool) {
+	voters, _ := g.replica.ListMemberNodes()
+	heads := make(chan *ledgerpb.Head, len(voters))
+	ctx, cancel := context.WithTimeout(traffic.WithClass(ctx, traffic.Control), comparisonTimeout)
+	defer cancel()
+	for _, voter := range voters {
+		go func() {
+			response, _ := NodeSource{g.router, voter}.ReadLedger(ctx, newHeadRequest(g.replica.ShardID()))
+			heads <- response.GetHead() // It is nil after a failure.
+		}()
+	}
+	answerCount, needsCopy := 0, state.IsReplicated
+	for range voters {
+		head := <-heads
+		if head.GetPosition() > state.Position {
+			return shard.CauseBehindLedger, true
+		} else if head != nil {
+			answerCount, needsCopy = answerCount+1, needsCopy && head.Position == 0
+		}
+		if 2*answerCount > len(voters) && !needsCopy {
+			return "", true
+		}
+	}
+	if answerCount == len(voters) {
+		return shard.CauseMissingLedger, true
+	}
+	return "", false
+}
+
+// fenceShard has no effect on a deposed leader, whose successor's copies are ahead without any rollback.
+func (g *guard) fenceShard(ctx context.Context, cause shard.RollbackCause) {
+	_, _ = g.executeCommand(ctx, &ledgerpb.Command{Body: &ledgerpb.Command_Fence{Fence: string(cause)}})
+}
+
+func (g *guard) executeCommand(ctx context.Context, command *ledgerpb.Command) (*ledgerpb.Status, error) {
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	if command.Body == nil {
+		err = g.replica.ReadBarrier(ctx)
+	} else {
+		_, err = g.replica.Propose(ctx, append([]byte{shard.ReservedPrefix}, encoded...))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return g.readStatus()
+}
+
+func (g *guard) readStatus() (status *ledgerpb.Status, err error) {
+	err = g.replica.View(func(reader shard.Reader) error {
+		status = readStatus(reader)
+		return nil
+	})
+	return status, err
+}

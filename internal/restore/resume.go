@@ -1,0 +1,201 @@
+// Package restore returns a cluster to service after some of its shards were rolled back (P9).
+//
+// Every step is an idempotent log command, and fences are lifted last. So a run that fails can be repeated.
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"korvel.example/korvel/internal/ledger"
+	"korvel.example/korvel/internal/ledger/ledgerpb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	maxConcurrentShards = 32
+	// shardTimeout is how long a call is repeated while its shard has no leader.
+	shardTimeout = 30 * time.Second
+	retryDelay   = 100 * time.Millisecond
+)
+
+// An incarnation is at least the number of hours since incarnationOrigin. It then also exceeds those of
+// earlier restores of which neither the backup nor a ledger knows.
+var incarnationOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// LedgerPolicy says what to do about a ledger that may be incomplete.
+type LedgerPolicy int
+
+// The values of LedgerPolicy.
+const (
+	// RequireMajority fails with ErrUnverifiedLedger.
+	RequireMajority LedgerPolicy = iota
+	// TrustNewestCopy takes the operator's word that the newest copy is complete.
+	TrustNewestCopy
+	// RevokeAllDevices makes the users of the shard recover their accounts.
+	RevokeAllDevices
+)
+
+// ErrUnverifiedLedger means that a rolled-back shard may lack a revocation or a removal.
+var ErrUnverifiedLedger = errors.New("the ledger may be incomplete")
+
+// Options configures Resume.
+type Options struct {
+	Router shard.Router
+	// Sources are the nodes and directories that may have copies of the ledgers.
+	Sources []ledger.Source
+	Policy  LedgerPolicy
+	// IncludesAllShards treats every shard as rolled back, fenced or not.
+	IncludesAllShards bool
+	// Progress receives a line for each step.
+	Progress io.Writer
+}
+
+// resumption is one run of Resume.
+type resumption struct {
+	Options
+	layout      shard.Layout
+	incarnation uint64
+
+	// mutex guards the remaining fields and Progress while the shards of a step run concurrently.
+	mutex sync.Mutex
+	// rolledBack has the shards that are fenced.
+	rolledBack map[shard.ID]*rolledBackShard
+}
+
+type rolledBackShard struct {
+	state         *ledgerpb.State
+	hasLostLedger bool
+}
+
+// Resume replays the ledgers of the fenced shards, reconciles accounts and groups, and lifts the fences.
+// Every shard needs a leader. It returns the new incarnation, or zero if no shard is fenced.
+func Resume(ctx context.Context, options Options) (incarnation uint64, err error) {
+	r := &resumption{Options: options, layout: options.Router.Layout(), rolledBack: map[shard.ID]*rolledBackShard{}}
+	if err := r.findRolledBackShards(ctx); err != nil || len(r.rolledBack) == 0 {
+		return 0, err
+	}
+	for _, step := range []func(context.Context) error{
+		r.beginIncarnation, r.replayLedgers, r.repeatIndexedRemovals, r.restoreGroups, r.rebuildIndexes, r.restoreAccounts, r.liftFences,
+	} {
+		if err := step(ctx); err != nil {
+			return 0, err
+		}
+	}
+	return r.incarnation, nil
+}
+
+func (r *resumption) printProgress(format string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	fmt.Fprintf(r.Progress, format+"\n", arguments...)
+}
+
+func (r *resumption) listRolledBack(kinds ...shard.Kind) []shard.ID {
+	return slices.DeleteFunc(r.layout.ListShards(kinds...), func(id shard.ID) bool { return r.rolledBack[id] == nil })
+}
+
+// visitShards calls visit concurrently, and returns the errors of all shards.
+func visitShards(ids []shard.ID, visit func(shard.ID) error) error {
+	var visits errgroup.Group
+	visits.SetLimit(maxConcurrentShards)
+	failures := make([]error, len(ids))
+	for index, id := range ids {
+		visits.Go(func() error {
+			if err := visit(id); err != nil {
+				failures[index] = fmt.Errorf("%s: %w", id, err)
+			}
+			return nil
+		})
+	}
+	return errors.Join(append(failures, visits.Wait())...)
+}
+
+// retryCall repeats call through elections and overload.
+func retryCall[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	for deadline := time.Now().Add(shardTimeout); ; {
+		reply, err := call()
+		isRetryable := errors.Is(err, shard.ErrNotApplied) || errors.Is(err, shard.ErrOutcomeUnknown)
+		if !isRetryable || time.Now().After(deadline) || !shard.SleepContext(ctx, retryDelay) {
+			return reply, err
+		}
+	}
+}
+
+func (r *resumption) controlLedger(ctx context.Context, id shard.ID, command *ledgerpb.Command) (*ledgerpb.Status, error) {
+	return retryCall(ctx, func() (*ledgerpb.Status, error) { return ledger.Control.Call(ctx, r.Router, id, command) })
+}
+
+func (r *resumption) findRolledBackShards(ctx context.Context) error {
+	ids, isManualCopy := r.layout.ListShards(shard.KindAccount, shard.KindGroup), false
+	inspect := func(command *ledgerpb.Command) error {
+		return visitShards(ids, func(id shard.ID) error {
+			status, err := r.controlLedger(ctx, id, command)
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.incarnation = max(r.incarnation, korvelv1.GetIncarnation(status.GetState().GetPosition()))
+			if cause := shard.RollbackCause(status.GetRollbackCause()); cause != "" {
+				r.rolledBack[id] = &rolledBackShard{state: status.State}
+				isManualCopy = isManualCopy || cause == shard.CauseBehindLedger || cause == shard.CauseMissingLedger
+			}
+			return err
+		})
+	}
+	// A data directory holds many shards, and one that lost less than a second may not have noticed.
+	if err := inspect(&ledgerpb.Command{}); err != nil || !isManualCopy && !r.IncludesAllShards {
+		return err
+	}
+	return inspect(&ledgerpb.Command{Body: &ledgerpb.Command_Fence{Fence: string(shard.CauseOperator)}})
+}
+
+func (r *resumption) beginIncarnation(ctx context.Context) error {
+	err := visitShards(r.layout.ListShards(shard.KindAccount, shard.KindGroup), func(id shard.ID) (err error) {
+		var result *servicepb.RestoreResult
+		if id.Kind() == shard.KindAccount {
+			result, err = r.executeStep(ctx, id, &servicepb.RestoreStep{Kind: servicepb.RestoreStep_GET_INCARNATION})
+		}
+		newest := ledger.FindCopies(ctx, id, r.Sources).GetNewestHead()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.incarnation = max(r.incarnation, result.GetIncarnation(), korvelv1.GetIncarnation(newest.GetPosition()))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	r.incarnation = max(r.incarnation+1, uint64(max(0, time.Since(incarnationOrigin)/time.Hour)))
+	r.printProgress("Starting incarnation %d for %d rolled-back shards", r.incarnation, len(r.rolledBack))
+	return visitShards(r.layout.ListShards(shard.KindAccount), func(id shard.ID) error {
+		step := r.newStep(servicepb.RestoreStep_BEGIN)
+		step.IsRolledBack = r.rolledBack[id] != nil
+		_, err := r.executeStep(ctx, id, step)
+		return err
+	})
+}
+
+// liftFences opens the groups first, because a gateway serves no device before its account's shard opens.
+func (r *resumption) liftFences(ctx context.Context) error {
+	for _, kind := range []shard.Kind{shard.KindGroup, shard.KindAccount} {
+		err := visitShards(r.listRolledBack(kind), func(id shard.ID) error {
+			status, err := r.controlLedger(ctx, id, &ledgerpb.Command{Body: &ledgerpb.Command_OpenIncarnation{OpenIncarnation: r.incarnation}})
+			if status.GetRollbackCause() != "" {
+				return fmt.Errorf("another run has started an incarnation after %d", r.incarnation)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	r.printProgress("All shards are serving")
+	return nil
+}
