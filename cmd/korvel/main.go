@@ -55,6 +55,7 @@ func newRootCommand() *cobra.Command {
 		newDevIssuerCommand(),
 		newClusterCommand(),
 		newMembershipCommand(),
+		newBackupCommand(),
 		newDemoCommand(),
 		newDeviceCommand(),
 		newAdminCommand(),

@@ -88,9 +88,14 @@ func (c *Config) applyDefaults() {
 }
 
 func (c *Config) validate() error {
-	switch counts := []int{c.Layout.AccountShardCount, c.Layout.GroupShardCount}; {
-	case c.TLS == nil:
+	if c.TLS == nil {
 		return errors.New("TLS is required")
+	}
+	return errors.Join(c.validateMembers(), c.validateDirectories())
+}
+
+func (c *Config) validateMembers() error {
+	switch counts := []int{c.Layout.AccountShardCount, c.Layout.GroupShardCount}; {
 	case len(c.InitialMembers) == 0:
 		return errors.New("InitialMembers is empty")
 	case c.ReplicationFactor < 1:
@@ -108,7 +113,7 @@ func (c *Config) validate() error {
 			return fmt.Errorf("InitialMembers lists gateway-only node %d", member.ID)
 		}
 	}
-	return errors.Join(validateNodeID(c.NodeID), c.validateDirectories())
+	return validateNodeID(c.NodeID)
 }
 
 func validateNodeID(id shard.NodeID) error {

@@ -57,6 +57,12 @@ type machine struct {
 
 // startTestCluster starts nodes 1 to nodeCount. Up to two more can be added.
 func startTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *testCluster {
+	c := newTestCluster(t, nodeCount, configure...)
+	c.startInitialMembers()
+	return c
+}
+
+func newTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(1, 1)), machines: map[shard.NodeID]*machine{}, proxies: map[[2]shard.NodeID]*peertest.Proxy{}}
 	c.template = Config{
 		TLS: peertest.NewTLSConfig(t.Name()), DataDirectory: "/data", Layout: shard.Layout{AccountShardCount: 1, GroupShardCount: 3},
@@ -77,12 +83,15 @@ func startTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *
 			c.killNode(id)
 		}
 	})
+	return c
+}
+
+func (c *testCluster) startInitialMembers() {
 	for _, member := range c.template.InitialMembers {
 		c.startNode(member.ID)
 	}
 	c.gateway = c.startNode(gatewayID)
 	c.waitUntilHealthy()
-	return c
 }
 
 func (c *testCluster) getProxy(from, to shard.NodeID) *peertest.Proxy {
@@ -97,7 +106,7 @@ func (c *testCluster) getProxy(from, to shard.NodeID) *peertest.Proxy {
 	return c.proxies[key]
 }
 
-func (c *testCluster) startNode(id shard.NodeID) *Node {
+func (c *testCluster) buildConfig(id shard.NodeID) Config {
 	m, config := c.machines[id], c.template
 	config.NodeID, config.Zone, config.GatewayOnly, config.AddressOverrides = id, m.zone, id == gatewayID, map[shard.NodeID]string{}
 	if config.DataFS, config.RuntimeDirectory = m.disk, m.runtimeDirectory; m.wrapDisk != nil {
@@ -106,9 +115,14 @@ func (c *testCluster) startNode(id shard.NodeID) *Node {
 	for other := range c.machines {
 		config.AddressOverrides[other] = c.getProxy(id, other).Address
 	}
+	config.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.Level(*logLevel)})).With("node", id)
+	return config
+}
+
+func (c *testCluster) startNode(id shard.NodeID) *Node {
+	m, config := c.machines[id], c.buildConfig(id)
 	m.replicas = &sync.Map{}
 	config.Services = newLedgerServices(m.replicas)
-	config.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.Level(*logLevel)})).With("node", id)
 	var err error
 	config.Listener, err = net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(c.t, err)

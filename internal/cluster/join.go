@@ -27,6 +27,8 @@ type discovery struct {
 	Topology *Topology `json:"topology,omitempty"`
 	// InitialReplicaID is set by a node that belongs to no cluster.
 	InitialReplicaID rafthost.ReplicaID `json:"initial_replica_id,omitempty"`
+	// Origin accompanies it if the node was restored from a backup.
+	Origin string `json:"origin,omitempty"`
 }
 
 func (n *Node) handleDiscover(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
@@ -35,13 +37,13 @@ func (n *Node) handleDiscover(_ shard.NodeID, message peer.Message, reply peer.R
 	case topology != nil && topology.Version > message.Tag:
 		result.Topology = topology
 	case topology == nil && n.host != nil && n.host.GetStatistics().ReplicaCount == 0:
-		result.InitialReplicaID = n.initialReplicaID
+		result.InitialReplicaID, result.Origin = n.initialReplicaID, n.getOrigin()
 	}
 	reply(json.Marshal(result))
 }
 
 // discoverNodes returns the newest topology beyond version that one of nodes
-// has, and the replica IDs offered by those that belong to no cluster.
+// has, and the replica IDs offered by those that belong to no cluster and have this node's origin.
 func (n *Node) discoverNodes(ctx context.Context, nodes []shard.NodeID, version uint64) (*Topology, map[shard.NodeID]rafthost.ReplicaID) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
@@ -61,7 +63,10 @@ func (n *Node) discoverNodes(ctx context.Context, nodes []shard.NodeID, version 
 	var newest *Topology
 	offers := map[shard.NodeID]rafthost.ReplicaID{}
 	for index, result := range results {
-		if offers[nodes[index]] = result.InitialReplicaID; result.Topology != nil && result.Topology.Version > version {
+		if result.Origin == n.getOrigin() {
+			offers[nodes[index]] = result.InitialReplicaID
+		}
+		if result.Topology != nil && result.Topology.Version > version {
 			newest, version = result.Topology, result.Topology.Version
 		}
 	}
@@ -92,10 +97,13 @@ func (n *Node) discoverTopology(ctx context.Context) (*Topology, error) {
 			return topology, nil
 		}
 		if isCreator && !slices.ContainsFunc(members, func(member Member) bool { return offers[member.ID] == 0 }) {
-			return createTopology(&n.config, offers), nil
+			topology = createTopology(&n.config, offers)
+			topology.Origin = n.getOrigin()
+			return topology, nil
 		}
 		if attempt%100 == 0 {
-			n.config.Logger.Warn("waiting for a cluster member, or for all initial members to start with empty disks", "nodes", seeds)
+			n.config.Logger.Warn("waiting for a cluster member, or for all initial members to start with empty disks "+
+				"or restored from the same backup", "nodes", seeds)
 		}
 		if !shard.SleepContext(ctx, discoveryInterval*time.Duration(min(1+attempt/10, 10))) {
 			return nil, fmt.Errorf("none of nodes %v supplied the topology: %w", seeds, ctx.Err())
@@ -174,6 +182,9 @@ func (n *Node) joinCluster() error {
 	if n.topology.Load() == nil {
 		topology, err := n.discoverTopology(n.ctx)
 		if err != nil {
+			return err
+		}
+		if err := n.checkOrigin(topology); err != nil {
 			return err
 		}
 		if err := n.adoptTopology(topology); err != nil {

@@ -113,6 +113,9 @@ func (n *Node) openStorage() (err error) {
 		case <-n.ctx.Done():
 		}
 	})
+	if err := n.checkRestoredPlacement(); err != nil {
+		return err
+	}
 	return n.loadTopology()
 }
 

@@ -73,7 +73,7 @@ func (n *Node) GetStatus(ctx context.Context) Status {
 	inspections.SetLimit(maxConcurrentShards)
 	for index, id := range ids {
 		inspections.Go(func() error {
-			status.Shards[index] = describeShard(id, topology.Targets[id], rafthost.InspectReplicas(ctx, n.transport, id, topology.Targets[id], statusInspectionTimeout))
+			status.Shards[index] = n.inspectShard(ctx, topology, id)
 			return nil
 		})
 	}
@@ -81,6 +81,11 @@ func (n *Node) GetStatus(ctx context.Context) Status {
 	status.Healthy = !slices.ContainsFunc(status.Shards, func(s ShardStatus) bool { return s.WaitReason != "" })
 	status.Nodes = describeNodes(placement, status.Shards)
 	return status
+}
+
+func (n *Node) inspectShard(ctx context.Context, topology *Topology, id shard.ID) ShardStatus {
+	targets := topology.Targets[id]
+	return describeShard(id, targets, rafthost.InspectReplicas(ctx, n.transport, id, targets, statusInspectionTimeout))
 }
 
 // placementStatus is the reply to placementGetStatus.

@@ -33,6 +33,8 @@ type Topology struct {
 	Targets map[shard.ID][]shard.NodeID `json:"targets"`
 	// Founders are the initial members, from which the first Targets follow.
 	Founders []founder `json:"founders"`
+	// Origin identifies the backup from which the founders were restored, if any.
+	Origin string `json:"origin,omitempty"`
 }
 
 type founder struct {

@@ -129,7 +129,14 @@ func convertMembers(members []Member) (converted []cluster.Member) {
 }
 
 func (n *node) buildClusterConfig() cluster.Config {
-	c, storage := n.config, n.config.Storage
+	config := n.config.BuildClusterConfig()
+	config.TLS, config.Services, config.Logger = n.secrets.newPeerTLSConfig(), n.buildServices(), n.logger
+	return config
+}
+
+// BuildClusterConfig returns the node's cluster settings, without TLS, services or a logger.
+func (c *Config) BuildClusterConfig() cluster.Config {
+	storage := c.Storage
 	overrides := map[shard.NodeID]string{}
 	for _, member := range c.Cluster.AddressOverrides {
 		overrides[member.ID] = member.Address
@@ -137,7 +144,6 @@ func (n *node) buildClusterConfig() cluster.Config {
 	return cluster.Config{
 		NodeID: c.NodeID, Zone: c.Zone, GatewayOnly: c.GatewayOnly,
 		ListenAddress: c.Listen.Peer, AdvertiseAddress: c.Cluster.AdvertiseAddress, AddressOverrides: overrides,
-		TLS:           n.secrets.newPeerTLSConfig(),
 		DataDirectory: c.DataDirectory, RuntimeDirectory: c.RuntimeDirectory,
 		InitialMembers: convertMembers(c.Cluster.InitialMembers), SeedMembers: convertMembers(c.Cluster.SeedMembers),
 		Layout:            shard.Layout{AccountShardCount: c.Cluster.AccountShards, GroupShardCount: c.Cluster.GroupShards},
@@ -146,8 +152,6 @@ func (n *node) buildClusterConfig() cluster.Config {
 			BlockCacheBytes: storage.BlockCacheBytes, MemTableBytes: storage.MemTableBytes, LogRetentionBytes: storage.LogRetentionBytes,
 			SnapshotBytesPerSecond: storage.SnapshotBytesPerSecond, MinFreeDiskBytes: storage.MinFreeDiskBytes,
 		},
-		Services: n.buildServices(),
-		Logger:   n.logger,
 	}
 }
 

@@ -57,8 +57,7 @@ func (r *replica) stopApplier(deleteData bool) {
 		if !deleteData {
 			return
 		}
-		keys := getKeyRange(r.id)
-		if err := r.host.storage.db.DeleteRange(keys.Start, keys.End, pebble.NoSync); err != nil {
+		if err := r.host.storage.deleteShard(r.id); err != nil {
 			r.host.fail(err)
 		}
 	})

@@ -34,10 +34,11 @@ type eventLoop struct {
 	isHandingOver   bool
 	tickCount       int
 	targets         map[shard.ID][]shard.NodeID
-	dirty           []*replica                 // may have a Raft Ready
-	scheduled       []*replica                 // have proposals or reads for the next round
-	outbox          map[outboxKey][]byte       // encoded Raft messages
-	stagedSnapshots map[uint64]*stagedSnapshot // by transfer ID
+	dirty           []*replica                    // may have a Raft Ready
+	scheduled       []*replica                    // have proposals or reads for the next round
+	outbox          map[outboxKey][]byte          // encoded Raft messages
+	stagedSnapshots map[uint64]*stagedSnapshot    // by transfer ID
+	exports         map[uint64]chan exportRequest // by export ID
 	// roundTimer delays the next Raft round, and writeTimer the next log write.
 	roundTimer, writeTimer batchTimer
 	// appliersDone holds, for each shard, a channel that closes when its newest
@@ -54,6 +55,7 @@ func (l *eventLoop) initialize(logEnd uint64) {
 	l.outbox, l.appliersDone = map[outboxKey][]byte{}, map[shard.ID]chan struct{}{}
 	l.nextWrite, l.idleWrite, l.writes = &logWrite{}, &logWrite{}, make(chan *logWrite, 1)
 	l.nextWrite.batch.Reset(logEnd)
+	l.exports = map[uint64]chan exportRequest{}
 	l.stagedSnapshots = map[uint64]*stagedSnapshot{}
 }
 

@@ -74,6 +74,7 @@ const (
 	methodInspect
 	methodCreateReplica
 	methodSnapshotChunk
+	methodExportChunk
 	FirstClusterMethod peer.Method = 50
 )
 
@@ -161,6 +162,7 @@ func (h *Host) Start(initialVoters map[shard.ID][]ReplicaID) error {
 	transport.RegisterHandler(methodInspect, h.handleInspect)
 	transport.RegisterHandler(methodCreateReplica, h.handleCreateReplica)
 	transport.RegisterHandler(methodSnapshotChunk, h.handleSnapshotChunk)
+	transport.RegisterHandler(methodExportChunk, h.handleExportChunk)
 	return h.runOnLoop(func() error {
 		h.loop.isStarted = true
 		h.tickReplicas()
@@ -174,12 +176,14 @@ func (h *Host) createInitialReplicas(initialVoters map[shard.ID][]ReplicaID) err
 	for id, voters := range initialVoters {
 		for _, voter := range voters {
 			if voter.NodeID() == h.nodeID {
-				states[id] = appliedState{voter, EntryID{Term: 1, Index: 1}, Membership{Version: 1, Voters: voters}}
+				states[id] = appliedState{
+					ReplicaID: voter, Applied: EntryID{Term: 1, Index: 1}, Membership: Membership{Version: 1, Voters: voters},
+				}
 			}
 		}
 	}
-	if len(states) == 0 {
-		return nil
+	if err := h.storage.finishImport(states); err != nil || len(states) == 0 {
+		return err
 	}
 	if err := h.storage.persistAppliedStates(states); err != nil {
 		return err

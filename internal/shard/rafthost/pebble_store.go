@@ -48,6 +48,8 @@ type appliedState struct {
 	ReplicaID  ReplicaID  `json:"replica_id"`
 	Applied    EntryID    `json:"applied"`
 	Membership Membership `json:"membership"`
+	// Origin is the only field of an imported shard that has no replica yet.
+	Origin string `json:"origin,omitempty"`
 }
 
 // writeTo stores the applied entry ID and, if includeIdentity is set, the rest.

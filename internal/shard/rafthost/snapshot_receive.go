@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -17,10 +14,7 @@ import (
 	"korvel.example/korvel/internal/shard"
 )
 
-const (
-	stagedTableBytes     = 64 << 20
-	snapshotChunkTimeout = time.Minute
-)
+const snapshotChunkTimeout = time.Minute
 
 var errSnapshotAborted = errors.New("snapshot transfer was aborted or a chunk is out of sequence")
 
@@ -33,12 +27,10 @@ type snapshotChunk struct {
 // stagedSnapshot collects an incoming snapshot in table files, which replace
 // the shard's key range atomically.
 type stagedSnapshot struct {
+	*tableWriter
 	host       *Host
 	transferID uint64
 	chunks     chan snapshotChunk // the sender awaits each reply, so one slot suffices
-	paths      []string
-	table      *sstable.Writer
-	tableBytes int
 	state      appliedState
 	// release lets the transfer's goroutine answer the sender and delete the files.
 	release func(error)
@@ -65,6 +57,7 @@ func (h *Host) routeSnapshotChunk(transferID uint64, chunk snapshotChunk) error 
 	staged := h.loop.stagedSnapshots[transferID]
 	if staged == nil && chunk.header.Sequence == 0 {
 		staged = &stagedSnapshot{host: h, transferID: transferID, chunks: make(chan snapshotChunk, 1)}
+		staged.tableWriter = h.storage.newTableWriter(chunk.header.Shard, fmt.Sprintf("%x", transferID))
 		h.loop.stagedSnapshots[transferID] = staged
 		h.goroutines.Go(staged.receiveChunks)
 	}
@@ -120,23 +113,12 @@ func (s *stagedSnapshot) discard() {
 }
 
 func (s *stagedSnapshot) writeChunk(chunk snapshotChunk) error {
-	var encodedKey []byte
-	for data := chunk.data; len(data) > 0; {
-		key, keySize := protowire.ConsumeBytes(data)
-		value, valueSize := protowire.ConsumeBytes(data[max(keySize, 0):])
-		if keySize < 0 || valueSize < 0 {
-			return errors.New("malformed snapshot chunk")
-		}
-		data, encodedKey = data[keySize+valueSize:], appendKey(encodedKey[:0], chunk.header.Shard, sectionData, key)
-		if err := s.writeRow(encodedKey, value); err != nil {
-			return err
-		}
+	if err := decodeRows(chunk.data, s.writeRow); err != nil || chunk.header.State == nil {
+		return err
 	}
-	if chunk.header.State == nil {
-		return nil
-	}
-	s.state = appliedState{chunk.header.To, chunk.header.State.Applied, chunk.header.State.Membership}
-	if err := errors.Join(s.state.writeTo(chunk.header.Shard, true, s.writeRow), s.closeTable()); err != nil {
+	s.state = *chunk.header.State
+	s.state.ReplicaID = chunk.header.To
+	if err := s.finishTables(s.state); err != nil {
 		return err
 	}
 	return s.host.awaitLoop(func(done func(error)) {
@@ -145,32 +127,19 @@ func (s *stagedSnapshot) writeChunk(chunk snapshotChunk) error {
 	})
 }
 
-func (s *stagedSnapshot) writeRow(key, value []byte) error {
-	if s.table == nil {
-		config, storage := s.host.config, s.host.storage
-		path := config.DataFS.PathJoin(config.getPath(stagingDirectoryName), fmt.Sprintf("%x-%d.sst", s.transferID, len(s.paths)))
-		file, err := config.DataFS.Create(path, vfs.WriteCategoryUnspecified)
-		if err != nil {
+func decodeRows(chunk []byte, visit shard.RowFunc) error {
+	for len(chunk) > 0 {
+		key, keySize := protowire.ConsumeBytes(chunk)
+		value, valueSize := protowire.ConsumeBytes(chunk[max(keySize, 0):])
+		if keySize < 0 || valueSize < 0 {
+			return errors.New("malformed snapshot chunk")
+		}
+		if err := visit(key, value); err != nil {
 			return err
 		}
-		// Incremental syncs keep one large sync from delaying the log's.
-		writable := objstorageprovider.NewFileWritable(vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: snapshotChunkBytes}))
-		s.table = sstable.NewWriter(writable, storage.options.MakeWriterOptions(0, storage.db.TableFormat()))
-		s.paths, s.tableBytes = append(s.paths, path), 0
+		chunk = chunk[keySize+valueSize:]
 	}
-	s.tableBytes += len(key) + len(value)
-	if err := s.table.Set(key, value); err != nil || s.tableBytes < stagedTableBytes {
-		return err
-	}
-	return s.closeTable()
-}
-
-func (s *stagedSnapshot) closeTable() error {
-	table := s.table
-	if s.table = nil; table == nil {
-		return nil
-	}
-	return table.Close()
+	return nil
 }
 
 // offerToRaft lets Raft decide whether the snapshot is newer than the log.

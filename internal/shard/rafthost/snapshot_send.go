@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"korvel.example/korvel/internal/peer"
@@ -34,7 +35,6 @@ type outgoingSnapshot struct {
 	replica    *replica
 	transferID uint64
 	header     snapshotHeader
-	chunk      []byte
 }
 
 func (r *replica) startSnapshotTransfer(message *raftpb.Message) {
@@ -71,35 +71,55 @@ func (s *outgoingSnapshot) sendSnapshot(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	var state appliedState
-	if err := s.replica.readSnapshot(func(reader *pebbleReader) (err error) {
-		if state, err = readAppliedState(reader.source, reader.id); err != nil {
-			return err
-		}
-		reader.Scan(nil, nil, func(key, value []byte) bool {
-			s.chunk = protowire.AppendBytes(protowire.AppendBytes(s.chunk, key), value)
-			if len(s.chunk) >= snapshotChunkBytes {
-				err = s.sendChunk(ctx)
-			}
-			return err == nil
-		})
-		return err
-	}); err != nil {
+	state, err := s.replica.streamState(ctx, func(chunk []byte) error { return s.sendChunk(ctx, chunk) })
+	if err != nil {
 		return err
 	}
 	s.header.State = &state
-	return s.sendChunk(ctx)
+	return s.sendChunk(ctx, nil)
 }
 
-func (s *outgoingSnapshot) sendChunk(ctx context.Context) error {
-	h := s.replica.host
-	for remaining := len(s.chunk); remaining > 0; remaining -= snapshotChunkBytes {
-		if err := h.snapshotLimiter.WaitN(ctx, min(remaining, snapshotChunkBytes)); err != nil {
+// streamState passes the rows of one applied state to sendChunk, which takes ownership of each chunk.
+func (r *replica) streamState(ctx context.Context, sendChunk func([]byte) error) (state appliedState, err error) {
+	var chunk []byte
+	flushChunk := func() error {
+		if err := waitForBandwidth(ctx, r.host.snapshotLimiter, len(chunk)); err != nil || len(chunk) == 0 {
+			return err
+		}
+		full := chunk
+		chunk = make([]byte, 0, cap(full))
+		return sendChunk(full)
+	}
+	err = r.readSnapshot(func(reader *pebbleReader) (err error) {
+		if state, err = readAppliedState(reader.source, reader.id); err != nil {
+			return err
+		}
+		return shard.CopyRows(reader, func(key, value []byte) error {
+			chunk = protowire.AppendBytes(protowire.AppendBytes(chunk, key), value)
+			if len(chunk) < snapshotChunkBytes {
+				return nil
+			}
+			return flushChunk()
+		})
+	})
+	if err != nil {
+		return state, err
+	}
+	return state, flushChunk()
+}
+
+func waitForBandwidth(ctx context.Context, limiter *rate.Limiter, byteCount int) error {
+	for ; byteCount > 0; byteCount -= snapshotChunkBytes {
+		if err := limiter.WaitN(ctx, min(byteCount, snapshotChunkBytes)); err != nil {
 			return err
 		}
 	}
-	payload := append(protowire.AppendBytes(nil, mustMarshalJSON(s.header)), s.chunk...)
-	s.chunk = s.chunk[:0]
+	return nil
+}
+
+func (s *outgoingSnapshot) sendChunk(ctx context.Context, chunk []byte) error {
+	h := s.replica.host
+	payload := append(protowire.AppendBytes(nil, mustMarshalJSON(s.header)), chunk...)
 	s.header.Sequence++
 	_, err := CallPeer(ctx, h.config.Transport, s.header.To.NodeID(), peer.LaneBulk,
 		peer.Message{Method: methodSnapshotChunk, Tag: s.transferID, Payload: payload})

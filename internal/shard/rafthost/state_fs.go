@@ -124,7 +124,7 @@ func (fs *stateFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	fs.trackFile(path, expectedFile{hasChecksum: true})
 	file = &trackedFile{File: file, fs: fs, path: path}
 	if extension := filepath.Ext(path); extension == tableExtension || extension == blobExtension {
-		file = bufferedFile{file, bufio.NewWriterSize(file, tableBufferBytes)}
+		file = newBufferedFile(file)
 	}
 	return file, nil
 }
@@ -154,6 +154,10 @@ func (f *trackedFile) Write(data []byte) (size int, _ error) {
 type bufferedFile struct {
 	vfs.File
 	buffer *bufio.Writer
+}
+
+func newBufferedFile(file vfs.File) vfs.File {
+	return bufferedFile{file, bufio.NewWriterSize(file, tableBufferBytes)}
 }
 
 func (f bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }

@@ -26,6 +26,12 @@ const (
 	stagingDirectoryName = "staging"
 )
 
+// durableEntryNames are the entries that hold or describe the replicas.
+var durableEntryNames = []string{
+	formatFileName, logDirectoryName, stateDirectoryName,
+	logDirectoryName + corruptionSuffix, stateDirectoryName + corruptionSuffix,
+}
+
 // storage is a node's write-ahead log, state and high-water mark.
 type storage struct {
 	config   HostConfig
@@ -37,6 +43,9 @@ type storage struct {
 	options  *pebble.Options
 	markFile *markFile
 	closers  []io.Closer
+	// origin and importedShards describe the shards that had no replica yet when the storage was opened.
+	origin         string
+	importedShards []shard.ID
 
 	writeStallCount atomic.Uint64
 }
@@ -83,14 +92,22 @@ func (s *storage) open(fail func(error)) (map[shard.ID]recoveredReplica, error) 
 	return s.recoverReplicas(replay, diskTrust)
 }
 
+func (c HostConfig) lockDirectory() (io.Closer, error) {
+	if err := durable.CreateDirectory(c.DataFS, c.DataDirectory); err != nil {
+		return nil, err
+	}
+	lock, err := c.DataFS.Lock(c.getPath(lockFileName))
+	if err != nil {
+		return nil, fmt.Errorf("acquire the lock, which another process may hold: %w", err)
+	}
+	return lock, nil
+}
+
 func (s *storage) claimDirectory() error {
 	fileSystem := s.config.DataFS
-	if err := durable.CreateDirectory(fileSystem, s.config.DataDirectory); err != nil {
-		return err
-	}
-	lock, err := fileSystem.Lock(s.config.getPath(lockFileName))
+	lock, err := s.config.lockDirectory()
 	if err != nil {
-		return fmt.Errorf("acquire the lock, which another process may hold: %w", err)
+		return err
 	}
 	s.closers = append(s.closers, lock)
 	if _, err := s.checkFormatFile(); err != nil {
@@ -105,7 +122,7 @@ func (s *storage) claimDirectory() error {
 // descriptor of that would release the lock.
 func (s *storage) syncExistingEntries() error {
 	fileSystem, directory := s.config.DataFS, s.config.DataDirectory
-	for _, name := range []string{formatFileName, logDirectoryName, stateDirectoryName} {
+	for _, name := range durableEntryNames {
 		if err := durable.SyncRecursively(fileSystem, s.config.getPath(name)); err != nil {
 			return err
 		}
@@ -178,6 +195,10 @@ func (s *storage) recoverReplicas(replay logReplay, diskTrust Trust) (map[shard.
 	reader := s.log.NewReader()
 	defer reader.Close()
 	for id, state := range states {
+		if state.Origin != "" {
+			s.origin, s.importedShards = state.Origin, append(s.importedShards, id)
+			continue
+		}
 		if owner := state.ReplicaID.NodeID(); owner != s.nodeID {
 			return nil, fmt.Errorf("found a replica of node %d, expected node %d", owner, s.nodeID)
 		}
@@ -196,6 +217,9 @@ func (s *storage) recoverReplicas(replay logReplay, diskTrust Trust) (map[shard.
 			logged.log.cacheEntry(logged.log.buildEntry(index, data))
 		}
 		recovered[id] = recoveredReplica{*logged, state}
+	}
+	if err := s.checkImport(); err != nil {
+		return nil, err
 	}
 	if err := s.repairFormatFile(); err != nil {
 		return nil, err

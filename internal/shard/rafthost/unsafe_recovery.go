@@ -47,6 +47,6 @@ func (r *replica) forceSoleVoter(record replicaRecord, entries []*raftpb.Entry) 
 		return appliedState{}, err
 	}
 	membership := Membership{Version: current.Membership.Version + recoveryIncrement, Voters: []ReplicaID{record.ID}}
-	state := appliedState{record.ID, EntryID{record.Term, current.Applied.Index + 1}, membership}
+	state := appliedState{ReplicaID: record.ID, Applied: EntryID{record.Term, current.Applied.Index + 1}, Membership: membership}
 	return state, r.host.storage.persistAppliedStates(map[shard.ID]appliedState{r.id: state})
 }

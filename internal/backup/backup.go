@@ -1,0 +1,160 @@
+// Package backup writes and reads the backup of a cluster, which is a directory.
+//
+// Each account and group shard has a file of its rows in key order. A row is a key
+// and a value, each after its length as a varint. manifest.json lists the size
+// and checksum of every file. It is written last, so a backup without it is
+// incomplete. Other entries of the directory are ignored.
+package backup
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/durable"
+)
+
+const (
+	formatVersion = 1
+	manifestName  = "manifest.json"
+	// maxFieldBytes bounds what a damaged length can allocate.
+	maxFieldBytes = 4 * shard.MaxCommandBytes
+)
+
+// Manifest describes a complete backup.
+type Manifest struct {
+	Version int    `json:"version"`
+	ID      string `json:"id"`
+	// StartTime precedes the moment at which each shard was copied.
+	StartTime time.Time    `json:"start_time"`
+	Layout    shard.Layout `json:"layout"`
+	// Shards is keyed by shard name.
+	Shards map[string]ShardFiles `json:"shards"`
+}
+
+// ShardFiles describes the files of one shard.
+type ShardFiles struct {
+	Rows durable.Digest `json:"rows"`
+}
+
+// CountBytes returns the total size of the files.
+func (f ShardFiles) CountBytes() int64 { return f.Rows.Size }
+
+// ListShards returns the shards that a backup holds. Placement is not among them.
+func (m *Manifest) ListShards() []shard.ID {
+	return m.Layout.ListShards(shard.KindAccount, shard.KindGroup)
+}
+
+// ProgressFunc is called, possibly concurrently, when a shard with files of byteCount bytes is done.
+type ProgressFunc func(id shard.ID, byteCount int64)
+
+// Backup is a backup whose manifest is valid.
+type Backup struct {
+	Manifest
+	directory string
+}
+
+func (b *Backup) getRowsPath(id shard.ID) string {
+	return filepath.Join(b.directory, id.String()+".rows")
+}
+
+// Open reads the manifest of the backup in directory.
+func Open(directory string) (*Backup, error) {
+	b := &Backup{directory: directory}
+	switch found, err := durable.ReadJSON(vfs.Default, filepath.Join(directory, manifestName), &b.Manifest); {
+	case err != nil:
+		return nil, err
+	case !found:
+		return nil, fmt.Errorf("%s has no %s, so it is not a backup or is incomplete", directory, manifestName)
+	case b.Version != formatVersion:
+		return nil, fmt.Errorf("the backup has format version %d, expected %d", b.Version, formatVersion)
+	}
+	return b, b.checkShardList()
+}
+
+func (m *Manifest) checkShardList() error {
+	if expected := m.Layout.AccountShardCount + m.Layout.GroupShardCount; len(m.Shards) != expected {
+		return fmt.Errorf("the backup is incomplete: it has %d shards, expected %d", len(m.Shards), expected)
+	}
+	for _, id := range m.ListShards() {
+		if _, found := m.Shards[id.String()]; !found {
+			return fmt.Errorf("the backup is incomplete: it lacks shard %s", id)
+		}
+	}
+	return nil
+}
+
+// VerifyShards compares the files of the given shards with their checksums.
+func (b *Backup) VerifyShards(ctx context.Context, ids []shard.ID, reportProgress ProgressFunc) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, id := range ids {
+		group.Go(func() error {
+			err := b.verifyShard(ctx, id)
+			if err == nil {
+				reportProgress(id, b.Shards[id.String()].CountBytes())
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (b *Backup) verifyShard(ctx context.Context, id shard.ID) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return durable.VerifyFile(vfs.Default, b.getRowsPath(id), b.Shards[id.String()].Rows)
+}
+
+// ReadRows passes the rows of a shard to visit. They are valid only if it succeeds.
+func (b *Backup) ReadRows(id shard.ID, visit shard.RowFunc) error {
+	path, expected := b.getRowsPath(id), b.Shards[id.String()].Rows
+	file, err := vfs.Default.Open(path, vfs.SequentialReadsOption)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var actual durable.Digest
+	var key, value []byte
+	input := bufio.NewReaderSize(io.TeeReader(io.LimitReader(file, expected.Size), &actual), 256<<10)
+	for {
+		if _, err := input.Peek(1); errors.Is(err, io.EOF) {
+			return actual.CheckEqual(path, expected)
+		}
+		key, err = readField(input, key)
+		if err == nil {
+			value, err = readField(input, value)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w: %w", path, durable.ErrDamaged, err)
+		}
+		if err := visit(key, value); err != nil {
+			return err
+		}
+	}
+}
+
+func readField(input *bufio.Reader, buffer []byte) ([]byte, error) {
+	size, err := binary.ReadUvarint(input)
+	if err != nil {
+		return nil, err
+	}
+	if size > maxFieldBytes {
+		return nil, fmt.Errorf("a field has %d bytes, expected at most %d", size, maxFieldBytes)
+	}
+	buffer = slices.Grow(buffer[:0], int(size))[:size]
+	_, err = io.ReadFull(input, buffer)
+	return buffer, err
+}

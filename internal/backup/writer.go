@@ -1,0 +1,73 @@
+package backup
+
+import (
+	"crypto/rand"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/durable"
+)
+
+// Writer builds a backup. Different shards may be written concurrently.
+type Writer struct {
+	mutex  sync.Mutex
+	backup Backup
+}
+
+// Create starts a backup in directory, which it creates if necessary. It refuses
+// a directory that holds a complete backup, and overwrites an incomplete one.
+func Create(directory string, layout shard.Layout) (*Writer, error) {
+	if _, err := os.Stat(filepath.Join(directory, manifestName)); err == nil {
+		return nil, fmt.Errorf("%s already holds a backup", directory)
+	}
+	manifest := Manifest{
+		Version: formatVersion, ID: rand.Text(), StartTime: time.Now().UTC().Truncate(time.Second),
+		Layout: layout, Shards: map[string]ShardFiles{},
+	}
+	return &Writer{backup: Backup{manifest, directory}}, durable.CreateDirectory(vfs.Default, filepath.Clean(directory))
+}
+
+// WriteShard stores the rows that produceRows passes to its argument, in ascending key order.
+// A repeated call replaces the shard.
+func (w *Writer) WriteShard(id shard.ID, produceRows func(shard.RowFunc) error) (files ShardFiles, err error) {
+	files.Rows, err = durable.CreateFile(vfs.Default, w.backup.getRowsPath(id), func(output io.Writer) error {
+		var row []byte
+		return produceRows(func(key, value []byte) error {
+			row = protowire.AppendBytes(protowire.AppendBytes(row[:0], key), value)
+			_, err := output.Write(row)
+			return err
+		})
+	})
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.backup.Shards[id.String()] = files
+	if err != nil {
+		delete(w.backup.Shards, id.String())
+	}
+	return files, err
+}
+
+// CopyShard stores every row of source, a state that was built offline.
+func (w *Writer) CopyShard(id shard.ID, source shard.Reader) error {
+	_, err := w.WriteShard(id, func(writeRow shard.RowFunc) error { return shard.CopyRows(source, writeRow) })
+	return err
+}
+
+// Commit makes the backup complete and durable, once every shard has been written.
+func (w *Writer) Commit() error {
+	if err := w.backup.checkShardList(); err != nil {
+		return err
+	}
+	if err := durable.SyncDirectory(vfs.Default, w.backup.directory); err != nil {
+		return err
+	}
+	return durable.WriteJSON(vfs.Default, filepath.Join(w.backup.directory, manifestName), w.backup.Manifest)
+}
