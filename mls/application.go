@@ -54,27 +54,43 @@ func (g *Group) Encrypt(plaintext, authenticatedData []byte, options EncryptOpti
 // Decrypt decrypts and authenticates an application message of the current epoch
 // or a retained past epoch. The returned group cannot decrypt it again.
 func (g *Group) Decrypt(message *Message) (*Group, *Decrypted, error) {
-	if message == nil || message.Private == nil || message.Private.ContentType != ContentApplication {
-		return nil, nil, fmt.Errorf("%w: message is not a PrivateMessage with application content", ErrMalformed)
-	}
-	if err := g.public.checkCompleteTree(); err != nil {
+	if err := checkApplicationMessage(message); err != nil {
 		return nil, nil, err
 	}
 	keys := g.findMessageKeys(message.Private.Epoch)
-	content, key, err := keys.open(message.Private)
+	decrypted, err := g.openApplicationMessage(&keys, message.Private)
 	if err != nil {
 		return nil, nil, err
+	}
+	return g.withMessageKeys(keys), decrypted, nil
+}
+
+func checkApplicationMessage(message *Message) error {
+	if message == nil || message.Private == nil || message.Private.ContentType != ContentApplication {
+		return fmt.Errorf("%w: message is not a PrivateMessage with application content", ErrMalformed)
+	}
+	return nil
+}
+
+// openApplicationMessage consumes the message's key in keys, and verifies its signature.
+func (g *Group) openApplicationMessage(keys *messageKeys, message *PrivateMessage) (*Decrypted, error) {
+	if err := g.public.checkCompleteTree(); err != nil {
+		return nil, err
+	}
+	content, key, err := keys.open(message)
+	if err != nil {
+		return nil, err
 	}
 	defer content.releaseBuffer()
 	sender := LeafIndex(content.Sender.Index)
 	leaf, err := g.findLeafAtEpoch(sender, content.Epoch)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if err := content.verifySignature(g.config, keys.context, leaf.SignatureKey); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return g.withMessageKeys(keys), &Decrypted{
+	return &Decrypted{
 		Plaintext: content.Application, AuthenticatedData: content.AuthenticatedData, Epoch: content.Epoch,
 		Sender: sender, SenderLeaf: leaf, FromOwnLeaf: sender == keys.ownIndex,
 		Generation: key.Generation, ReuseGuard: key.reuseGuard, Nonce: key.Nonce,

@@ -164,7 +164,7 @@ func (s *adminSession) followTargets(ctx context.Context, targets []*revocationT
 }
 
 func summarizeTargets(targets []*revocationTarget) string {
-	var acknowledged, refreshed, evicted, pending uint32
+	var acknowledged, refreshed, evicted, pending, unsealed uint32
 	for _, target := range targets {
 		if target.status.GetAcknowledged() {
 			acknowledged++
@@ -172,8 +172,10 @@ func summarizeTargets(targets []*revocationTarget) string {
 		refreshed += target.status.GetRefreshedCount()
 		evicted += target.status.GetEvictedCount()
 		pending += target.status.GetPendingCount()
+		unsealed += target.status.GetUnsealedCount()
 	}
-	return fmt.Sprintf("%d of %d devices locked out; groups: %d refreshed, %d evicted, %d pending", acknowledged, len(targets), refreshed, evicted, pending)
+	return fmt.Sprintf("%d of %d devices locked out; groups: %d refreshed, %d evicted, %d pending, %d unsealed",
+		acknowledged, len(targets), refreshed, evicted, pending, unsealed)
 }
 
 func checkTargets(targets []*revocationTarget, goal revocationGoal) error {
@@ -201,21 +203,30 @@ func (t *revocationTarget) describeState() string {
 	return "recorded"
 }
 
+func describeSeal(isSealed bool) string {
+	if isSealed {
+		return "sealed"
+	}
+	return "unsealed"
+}
+
 func (s *adminSession) printTargets(targets []*revocationTarget) error {
 	if s.useJSON {
 		return s.printTargetsAsJSON(targets)
 	}
-	rows, pendingRows := [][]any{{"USER", "DEVICE", "ID", "STATE", "REFRESHED", "EVICTED", "PENDING"}}, [][]any{}
+	rows, pendingRows := [][]any{{"USER", "DEVICE", "ID", "STATE", "REFRESHED", "EVICTED", "PENDING", "SEAL"}}, [][]any{}
 	for _, target := range targets {
 		status := target.status
 		rows = append(rows, []any{target.user, target.selector, abbreviateDeviceKey(status.GetDeviceKey()), target.describeState(),
-			status.GetRefreshedCount(), status.GetEvictedCount(), status.GetPendingCount()})
+			status.GetRefreshedCount(), status.GetEvictedCount(), status.GetPendingCount(), describeSeal(status.GetSealed())})
 		for _, group := range status.GetPending() {
-			pendingRows = append(pendingRows, []any{target.user, target.selector, hex.EncodeToString(group.GroupId), formatEnumValue(group.Reason)})
+			pendingRows = append(pendingRows, []any{
+				target.user, target.selector, hex.EncodeToString(group.GroupId), formatEnumValue(group.Reason), describeSeal(group.Sealed),
+			})
 		}
 	}
 	if len(pendingRows) > 0 {
-		rows = append(append(rows, nil, []any{"USER", "DEVICE", "PENDING GROUP", "REASON"}), pendingRows...)
+		rows = append(append(rows, nil, []any{"USER", "DEVICE", "PENDING GROUP", "REASON", "SEAL"}), pendingRows...)
 	}
 	return s.printTable(rows)
 }

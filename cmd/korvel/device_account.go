@@ -96,7 +96,9 @@ func (s *deviceSession) revokeDevice(ctx context.Context, target device.ID) erro
 	if err == nil && target != s.device.ID() {
 		progress := rate.Sometimes{Interval: time.Second}
 		status, err = s.device.WatchRevocation(ctx, target, func(status *korvelv1.RevocationStatus) {
-			progress.Do(func() { fmt.Fprintln(s.errorOutput, "Pending groups:", status.PendingCount) })
+			progress.Do(func() {
+				fmt.Fprintln(s.errorOutput, "Pending groups:", status.PendingCount, "unsealed:", status.UnsealedCount)
+			})
 		})
 	}
 	if err != nil {
@@ -115,11 +117,12 @@ func (s *deviceSession) showRevocation(ctx context.Context, target device.ID) er
 
 func (s *deviceSession) printRevocation(status *korvelv1.RevocationStatus) error {
 	rows := [][]any{
-		{"locked out", status.Acknowledged}, {"done", status.Done},
+		{"locked out", status.Acknowledged}, {"sealed", status.Sealed}, {"done", status.Done},
 		{"refreshed", status.RefreshedCount}, {"evicted", status.EvictedCount}, {"pending", status.PendingCount},
+		{"unsealed", status.UnsealedCount},
 	}
 	for _, group := range status.Pending {
-		rows = append(rows, []any{fmt.Sprintf("%x", group.GroupId), formatEnumValue(group.Reason)})
+		rows = append(rows, []any{fmt.Sprintf("%x", group.GroupId), formatEnumValue(group.Reason), describeSeal(group.Sealed)})
 	}
 	return s.printResult(status, rows)
 }

@@ -34,6 +34,8 @@ type Change struct {
 	IsVisible bool
 	// HasRevocation is true if the command revoked a device.
 	HasRevocation bool
+	// HasNewDevice is true if the command activated a device.
+	HasNewDevice bool
 }
 
 // transaction is the application of one command. Every operation makes all its checks before its
@@ -106,6 +108,8 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		t.changeLeaseHolders(body.ChangeLeaseHolders)
 	case *accountpb.Command_RecordEviction:
 		t.editAccount(body.RecordEviction.User).recordEviction(body.RecordEviction)
+	case *accountpb.Command_RecordSeal:
+		t.editAccount(t.caller.User).recordSeal(body.RecordSeal)
 	case *accountpb.Command_ExpireRows:
 		t.expireRows()
 	default:

@@ -131,6 +131,7 @@ func (e *editor) activateDevice(device *korvelv1.Device) {
 	device.State, device.KeyPackage = korvelv1.Device_ACTIVE, nil
 	e.setRow(tableDevice, device.Key, &accountpb.DeviceRow{Device: device})
 	e.ActiveKeys, e.LinkingKeys = append(e.ActiveKeys, device.Key), excludeKey(e.LinkingKeys, device.Key)
+	e.change.HasNewDevice = true
 }
 
 func (e *editor) requestLink(command *accountpb.RequestLink) error {

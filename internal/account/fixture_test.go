@@ -90,7 +90,7 @@ func requireEqual[T comparable](tb testing.TB, name string, actual, expected T) 
 func (f *fixture) getAccount() *accountpb.Account { return GetAccount(f.store, testUser) }
 
 func (f *fixture) getStatus(device string) *korvelv1.RevocationStatus {
-	status, err := GetRevocation(f.store, testUser, &korvelv1.GetRevocationRequest{DeviceKey: []byte(device), ListPending: true}, true)
+	status, err := GetRevocation(f.store, testUser, &korvelv1.GetRevocationRequest{DeviceKey: []byte(device), ListPending: true}, Listing{IsOnline: true, Layout: testLayout})
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -196,3 +196,5 @@ func (f *fixture) advanceDays(dayCount int64) {
 		f.applyCommand("", &accountpb.Command{Body: &accountpb.Command_ExpireRows{ExpireRows: &accountpb.ExpireRows{}}})
 	}
 }
+
+var testLayout = shard.Layout{AccountShardCount: 1, GroupShardCount: 4}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"korvel.example/korvel/internal/account/accountpb"
 	"korvel.example/korvel/internal/group/grouppb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -25,6 +26,7 @@ var (
 	removeAction        = newLeafAction("remove", 0, korvelv1.Membership_REMOVED)
 	evictAction         = newLeafAction("evict", 0, korvelv1.Membership_EVICTED)
 	revokeAction        = newRevokeAction("laptop")
+	sealAction          = newSealAction(false)
 	revokeSecondAction  = newRevokeAction("tablet")
 	otherCommitAction   = action{"other member's update", func(m *model) bool {
 		m.admitCommit("update", 0, "", &grouppb.MemberChange{User: otherUser, State: korvelv1.Membership_MEMBER})
@@ -34,14 +36,17 @@ var (
 
 func TestInterleavingsKeepPromises(t *testing.T) {
 	scenarios := map[string][]action{
-		"join and refresh":          {addAction, revokeAction, refreshAction},
-		"lost epoch and retry":      {addAction, otherCommitAction, addAgainAction, revokeAction},
-		"one package, two groups":   {addAction, addElsewhereAction, revokeAction},
-		"removal and reuse":         {addAction, removeAction, addAgainAction},
-		"removal and second join":   {addAction, removeAction, addLastResortAction, revokeAction},
-		"creation by the thief":     {createAction, revokeAction, newLeafAction("refresh", createdGroup, korvelv1.Membership_MEMBER)},
-		"eviction and stale rejoin": {addAction, revokeAction, evictAction, rejoinAction},
-		"overlapping revocations":   {addAction, revokeAction, revokeSecondAction, refreshAction, refreshAction},
+		"join and refresh":           {addAction, revokeAction, refreshAction},
+		"lost epoch and retry":       {addAction, otherCommitAction, addAgainAction, revokeAction},
+		"one package, two groups":    {addAction, addElsewhereAction, revokeAction},
+		"removal and reuse":          {addAction, removeAction, addAgainAction},
+		"removal and second join":    {addAction, removeAction, addLastResortAction, revokeAction},
+		"creation by the thief":      {createAction, revokeAction, newLeafAction("refresh", createdGroup, korvelv1.Membership_MEMBER)},
+		"eviction and stale rejoin":  {addAction, revokeAction, evictAction, rejoinAction},
+		"seal and join":              {addAction, revokeAction, sealAction, refreshAction},
+		"seal and creation":          {createAction, revokeAction, sealAction},
+		"seal and second revocation": {addAction, revokeAction, sealAction, refreshAction, revokeSecondAction, sealAction},
+		"overlapping revocations":    {addAction, revokeAction, revokeSecondAction, refreshAction, refreshAction},
 	}
 	if *exploreLargeScenarios {
 		scenarios["large: two joins"] = []action{addAction, removeAction, addLastResortAction, revokeAction, revokeSecondAction, refreshAction}
@@ -89,7 +94,9 @@ func (e *exploration) visitState(m *model) error {
 	}
 	e.visited[fingerprint] = true
 	e.hasUsedAllActions = e.hasUsedAllActions || m.usedActions == 1<<len(e.actions)-1
-	if m.checkStatus(); m.violation != nil {
+	m.checkStatus()
+	m.checkSeals()
+	if m.violation != nil {
 		return m.violation
 	}
 	if err := m.cloneModel("resolve all intents and deliver all reports").checkConvergence(); err != nil {
@@ -147,6 +154,7 @@ func (m *model) checkConvergence() error {
 		}
 	}
 	m.confirmLeases()
+	m.recordSeal(&accountpb.SealProgress{RevocationCount: m.getAccount().RevocationCount})
 	for index := range modelGroupCount {
 		_, member := m.getGroupState(index)
 		entry := (&transaction{store: m.store, editors: map[string]*editor{}}).editAccount(testUser).getMembership(buildGroupID(index)).GetMembership()

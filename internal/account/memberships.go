@@ -69,6 +69,13 @@ func (e *editor) replaceMembership(previousRow *accountpb.MembershipRow, next *k
 	e.MembershipVersion++
 	e.change.Memberships = append(e.change.Memberships, next)
 	row := &accountpb.MembershipRow{Membership: next, Version: e.MembershipVersion}
+	if previousRow.GetIsCountedAsEvicted() {
+		e.EvictedGroupCount--
+	}
+	if next.State == korvelv1.Membership_EVICTED {
+		row.IsCountedAsEvicted = true
+		e.EvictedGroupCount++
+	}
 	e.setRow(tableMembership, next.GroupId, row)
 	e.setRow(tableChange, encodeUint64(row.Version), next)
 	if next.State == korvelv1.Membership_REMOVED {

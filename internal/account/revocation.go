@@ -137,6 +137,9 @@ func (e *editor) countProgress(previous, next *korvelv1.Membership) {
 		case status.Done || !isStale(previous, status.RevocationCount) || isStale(next, status.RevocationCount):
 		case isMember(next):
 			status.RefreshedCount++
+			if next.Delegated {
+				status.DelegatedCount++
+			}
 		case next.State == korvelv1.Membership_EVICTED || e.Deactivated:
 			status.EvictedCount++
 		}
@@ -152,6 +155,7 @@ func (e *editor) settleRevocations() {
 		}
 		intentCount := CountBelow(e.Intents, status.RevocationCount)
 		status.PendingCount = intentCount + CountBelow(e.Leaves, status.RevocationCount)
+		e.settleSeal(status)
 		if !status.Acknowledged && intentCount == 0 && e.EnforcedCount >= status.RevocationCount {
 			status.Acknowledged = true
 			e.appendAuditEntry(korvelv1.AuditEntry_REVOCATION_ACKNOWLEDGED, status.DeviceKey)

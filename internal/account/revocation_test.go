@@ -41,6 +41,8 @@ func TestStatusFollowsEachGroup(t *testing.T) {
 
 	f.revokeDevice("tablet")
 	f.applyReports(buildReport(1, korvelv1.Membership_EVICTED, 0, 7))
+	f.requireStatus("laptop", "acknowledged=true done=false refreshed=1 evicted=1 AWAITING_SEAL")
+	f.recordSeal(&accountpb.SealProgress{RevocationCount: 2})
 	f.requireStatus("laptop", "acknowledged=true done=true refreshed=1 evicted=1")
 	f.requireStatus("tablet", "acknowledged=false done=false refreshed=0 evicted=1 AWAITING_SIBLING")
 	requireEqual(t, "revocations in the account row", len(f.getAccount().Revocations), 1)

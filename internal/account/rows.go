@@ -127,7 +127,11 @@ func requireFormatVersion(version uint32) {
 
 // GetAccount returns the account of user, or nil.
 func GetAccount(reader shard.Reader, user string) *accountpb.Account {
-	return getRow[accountpb.Account](reader, tableAccount.buildKey([]byte(user)))
+	account := getRow[accountpb.Account](reader, tableAccount.buildKey([]byte(user)))
+	for _, status := range account.GetRevocations() {
+		status.Sealed = status.Sealed || status.Done // Format version 1 lacks the field.
+	}
+	return account
 }
 
 func getDevice(reader shard.Reader, user string, deviceKey []byte) *accountpb.DeviceRow {

@@ -103,7 +103,7 @@ func TestConsoleRevokesDeviceInBrowser(t *testing.T) {
 	b.waitForText("#confirmation", laptopName)
 	b.saveScreenshot("confirmation")
 	b.clickElement("button#confirm")
-	b.waitForText("#revocations", "Locked out")
+	b.waitForText("#revocations", "Locked out and sealed")
 	b.waitForText("#revocations", "0 refreshed, 0 evicted, 3 pending")
 	b.waitForText("#revocations", "Waiting for another device")
 	b.saveScreenshot("pending")

@@ -94,6 +94,7 @@ func (d *demo) revokeLaptop(ctx context.Context) (err error) {
 	if _, err := d.phone.WatchRevocation(ctx, d.laptop.ID(), bar.drawStatus); err != nil {
 		return fmt.Errorf("wait for the revocation: %w", err)
 	}
+	d.printLine("Sealed after %d ms: from then on no group accepted a message that the laptop can read.", bar.sealTime.Milliseconds())
 	return nil
 }
 

@@ -18,9 +18,14 @@ type progressBar struct {
 	isTerminal bool
 	start      time.Time
 	nextWidth  int
+	// sealTime is the time from start until the first sealed status.
+	sealTime time.Duration
 }
 
 func (b *progressBar) drawStatus(status *korvelv1.RevocationStatus) {
+	if status.Sealed && b.sealTime == 0 {
+		b.sealTime = time.Since(b.start)
+	}
 	doneCount := int(status.RefreshedCount + status.EvictedCount)
 	width := barWidth * doneCount / max(doneCount+int(status.PendingCount), 1)
 	if !b.isTerminal && !status.Done && width < b.nextWidth {
@@ -28,9 +33,12 @@ func (b *progressBar) drawStatus(status *korvelv1.RevocationStatus) {
 	}
 	b.nextWidth = width + barWidth/5
 	state, lineEnd := "recorded", "\n"
-	if status.Done {
+	switch {
+	case status.Done:
 		state = "done"
-	} else if status.Acknowledged {
+	case status.Acknowledged && status.Sealed:
+		state = "sealed"
+	case status.Acknowledged:
 		state = "locked out"
 	}
 	if b.isTerminal && !status.Done {

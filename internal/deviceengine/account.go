@@ -231,6 +231,7 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 
 	d.enableRefresh(change.ownRemovalCount)
 	d.shareRefresh(change.share)
+	d.expediteRefreshes(update.UrgentGroupIds)
 	for _, g := range change.changedGroups {
 		g.schedule()
 	}

@@ -166,6 +166,9 @@ type group struct {
 	// commitMutex serialises this device's commits, except refreshes and repairs, which wait for nothing.
 	commitMutex, joinMutex             contextMutex
 	followTask, upkeepTask, repairTask task
+	// refusalMutex lets one sender at a time wait for a seal's end or make a deposit. depositCount counts those.
+	refusalMutex contextMutex
+	depositCount atomic.Uint32
 	// submittedLevels has a bit for each priority at which a job for the queue is waiting or running.
 	submittedLevels atomic.Uint32
 	// isOrdered reports that the latest refresh order contains the group. isRefreshing is set during a

@@ -34,6 +34,8 @@ type joinedState struct {
 	// previousMemberSequence is the user's last record before sequence, which the device may have missed.
 	previousMemberSequence uint64
 	externalKey            []byte
+	// evictionSequence is not zero if the join ends an eviction.
+	evictionSequence uint64
 }
 
 // join follows the user's next Welcome, creation or external commit, if the group is not active.
@@ -53,6 +55,9 @@ func (g *group) join(ctx context.Context) error {
 	defer g.schedule()
 	joined, err := g.findUsableJoin(ctx, view)
 	if err == nil {
+		if err := g.readEvictedPeriod(ctx, joined.evictionSequence, joined.sequence); err != nil {
+			return err
+		}
 		return g.update(func(t *transaction) error { return t.adoptJoin(joined) })
 	} else if !isUnusable(err) {
 		return err
@@ -132,6 +137,7 @@ func (g *group) followJoin(ctx context.Context, view groupView, join *korvelv1.G
 	joined, err := follow(ctx, join)
 	if err == nil {
 		joined.sequence, joined.previousMemberSequence, joined.externalKey = join.Sequence, join.PreviousMemberSequence, join.ExternalPub
+		joined.evictionSequence = join.EvictionSequence
 	} else if join.GetKind() == korvelv1.GetJoinResponse_WELCOME && isSecretDefect(err) {
 		err = &malformedWelcomeError{err, epoch}
 	}
@@ -170,19 +176,25 @@ func parseWelcome(data []byte) (*mls.Welcome, error) {
 	return message.Welcome, nil
 }
 
-// followSibling derives the state after a creation or external commit by any device of the user.
-func (g *group) followSibling(ctx context.Context, join *korvelv1.GetJoinResponse) (*joinedState, error) {
-	info, err := mls.ParseGroupInfo(join.GetGroupInfo())
+// buildPublicGroup validates groupInfo and its tree, which it downloads if encodedTree is empty.
+func (g *group) buildPublicGroup(ctx context.Context, groupInfo, encodedTree []byte) (*mls.PublicGroup, error) {
+	info, err := mls.ParseGroupInfo(groupInfo)
 	if err != nil {
 		return nil, markUnusable(err)
 	}
-	tree, err := g.obtainTree(ctx, &info.Context, join.Tree)
+	tree, err := g.obtainTree(ctx, &info.Context, encodedTree)
 	if err != nil {
 		return nil, err
 	}
 	public, err := mls.NewPublicGroup(g.device.mlsConfig, info, tree)
+	return public, markUnusable(err)
+}
+
+// followSibling derives the state after a creation or external commit by any device of the user.
+func (g *group) followSibling(ctx context.Context, join *korvelv1.GetJoinResponse) (*joinedState, error) {
+	public, err := g.buildPublicGroup(ctx, join.GetGroupInfo(), join.GetTree())
 	if err != nil {
-		return nil, markUnusable(err)
+		return nil, err
 	}
 	if join.Kind == korvelv1.GetJoinResponse_CREATION {
 		joined, err := g.device.keyring.JoinCreatedGroup(public)

@@ -156,7 +156,7 @@ func (d *Device) takeOverRefresh(ctx context.Context) error {
 // refreshLeaf replaces a stale leaf (P3), unless ctx ends. It calls releaseSlots at the first
 // conflict or error, after which it may wait for long.
 func (g *group) refreshLeaf(ctx context.Context, releaseSlots func()) {
-	d, attemptCtx, failureCount := g.device, withPriority(ctx, priorityRefresh), 0
+	d, attemptCtx, failureCount := g.device, ctx, 0
 	wasUnloaded := g.isUnloaded()
 	result, endTransfer := attemptResult{}, func() {}
 	d.retry(ctx, func(ctx context.Context) (err error) {
@@ -189,7 +189,8 @@ func (g *group) refreshLeaf(ctx context.Context, releaseSlots func()) {
 // attemptRefresh makes one attempt in the cheapest way, whose cost does not depend on the backlog.
 func (g *group) attemptRefresh(ctx context.Context, previous attemptResult, usesState bool) (attemptResult, error) {
 	view := g.getView()
-	if usesState && view.status != statusLost && view.needsJoin() {
+	// Any later join may end an eviction, whose messages are read first.
+	if usesState && view.status == statusNew && view.needsJoin() {
 		return attemptResult{}, g.join(ctx)
 	} else if !usesState || view.status != statusActive {
 		return g.attemptResync(ctx)

@@ -123,24 +123,38 @@ func (c *connection) startRefresh(g *group, revocationCount uint64) error {
 		releaseRequest()
 		return err
 	}
-	release := func() {
+	ctx := transport.WithDequeueCallback(withPriority(c.ctx, priorityRefresh), releaseUnsent)
+	c.spawnRefresh(ctx, g, revocationCount, func() {
 		releaseUnsent()
 		releaseRequest()
+	})
+	return nil
+}
+
+// spawnRefresh refreshes g in the background, at the priority of ctx, unless it needs none or one is running.
+func (c *connection) spawnRefresh(ctx context.Context, g *group, revocationCount uint64, releaseSlots func()) {
+	var isNeeded bool
+	g.updateView(func(view *groupView) {
+		if isNeeded = view.needsDispatch(revocationCount); isNeeded {
+			view.dispatchedCount = revocationCount
+		}
+	})
+	if !isNeeded {
+		releaseSlots()
+		return
 	}
 	finish := func() {
-		release()
+		releaseSlots()
 		g.updateView(func(view *groupView) { view.dispatchedCount = 0 })
 		g.device.refresher.endWork()
 		g.schedule()
 	}
 	g.device.refresher.beginWork()
-	g.updateView(func(view *groupView) { view.dispatchedCount = revocationCount })
 	isStarted := c.spawn(func() {
 		defer finish()
-		g.refreshLeaf(transport.WithDequeueCallback(c.ctx, releaseUnsent), release)
+		g.refreshLeaf(ctx, releaseSlots)
 	})
 	if !isStarted {
 		finish()
 	}
-	return nil
 }

@@ -76,6 +76,13 @@ func (g *lockedGroup) acquireRepairLease() {
 // device started from, with no call that could start a repair, and compares the number of epochs.
 func (g *lockedGroup) requireEpochCount(expected uint64, devices ...*fixture.Device) {
 	g.Helper()
+	expectedEpoch := g.waitForEpochCount(expected, devices...)
+	g.requireDelivery(g.group, devices[0], devices[1:]...)
+	g.requireEpoch(devices[0], expectedEpoch)
+}
+
+func (g *lockedGroup) waitForEpochCount(expected uint64, devices ...*fixture.Device) uint64 {
+	g.Helper()
 	expectedEpoch := g.Groups[g.group].Group.Epoch() + expected
 	for _, d := range devices {
 		g.waitUntil("a member is restored", func() bool {
@@ -83,8 +90,12 @@ func (g *lockedGroup) requireEpochCount(expected uint64, devices ...*fixture.Dev
 			return err == nil && !state.NeedsResync && state.Epoch >= expectedEpoch
 		})
 	}
-	g.requireDelivery(g.group, devices[0], devices[1:]...)
-	if state, err := devices[0].GetGroup(g.group); err != nil || state.Epoch != expectedEpoch {
+	return expectedEpoch
+}
+
+func (g *lockedGroup) requireEpoch(d *fixture.Device, expectedEpoch uint64) {
+	g.Helper()
+	if state, err := d.GetGroup(g.group); err != nil || state.Epoch != expectedEpoch {
 		g.Fatalf("epoch is %d with error %v, expected %d", state.Epoch, err, expectedEpoch)
 	}
 }
@@ -187,12 +198,15 @@ func TestRepairSkipsAKeyPackageThatARevocationHasVoided(t *testing.T) {
 		revoked, key := g.stealDevice(g.members[3], g.group), g.members[3].ID()
 		g.requireSuccess(revoked.session.Call(g.ctx, &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: key[:]}}}))
 	})
-	g.requireEpochCount(repairEpochCount, g.members[0])
+	repairedEpoch := g.waitForEpochCount(repairEpochCount, g.members[0])
 	g.members[1].Connect()
 	g.members[2].Connect()
-	g.requireEpochCount(repairEpochCount, g.members[:3]...)
+	g.waitForEpochCount(repairEpochCount, g.members[:3]...)
+	g.requireEpoch(g.members[0], repairedEpoch)
 	secrets, err := g.members[0].ExportSecrets()
 	g.requireNoError(err)
+	g.requireDelivery(g.group, g.members[0], g.members[1:3]...)
+	g.requireEpoch(g.members[0], repairedEpoch+1) // The sender has evicted the user, who has no device left.
 	_, expected, _ := g.Groups[g.group].Group.Tree().FindLeaf([]byte(g.members[3].User()))
 	if _, actual, err := secrets.Groups[g.group].Group.Tree().FindLeaf([]byte(g.members[3].User())); err != nil || !slices.Equal(actual.EncryptionKey, expected.EncryptionKey) {
 		t.Fatalf("the revoked user's leaf was replaced, or is unreadable: %v", err)

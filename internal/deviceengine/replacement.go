@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -52,21 +51,11 @@ func (g *group) replaceUnchangedLeaves(ctx context.Context, epoch uint64) error 
 
 // listLeaves returns a replacement without a KeyPackage for each leaf of epoch.
 func (g *group) listLeaves(ctx context.Context, epoch uint64) (leaves []replacement, err error) {
-	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetTree{GetTree: &korvelv1.GetTreeRequest{Epoch: epoch}}})
+	public, err := g.downloadEpoch(ctx, epoch)
 	if err != nil {
 		return nil, err
 	}
-	info, err := mls.ParseGroupInfo(response.GetTree().GetGroupInfo())
-	if err != nil {
-		return nil, err
-	} else if info.Context.Epoch != epoch {
-		return nil, fmt.Errorf("%w: GroupInfo has epoch %d, expected %d", errInvalidResponse, info.Context.Epoch, epoch)
-	}
-	tree, err := g.obtainTree(ctx, &info.Context, response.GetTree().GetTree())
-	if err != nil {
-		return nil, err
-	}
-	err = tree.VisitLeaves(func(_ mls.LeafIndex, leaf *mls.LeafNode) error {
+	err = public.Tree().VisitLeaves(func(_ mls.LeafIndex, leaf *mls.LeafNode) error {
 		leaves = append(leaves, replacement{leaf: leaf})
 		return nil
 	})

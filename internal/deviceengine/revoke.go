@@ -90,7 +90,8 @@ func (a *account) applyRevocationStatus(status *korvelv1.RevocationStatus) {
 	if a.revocations == nil {
 		a.revocations = map[ID]*korvelv1.RevocationStatus{}
 	}
-	if known := a.revocations[ID(status.DeviceKey)]; !known.GetDone() && (status.Acknowledged || !known.GetAcknowledged()) {
+	known := a.revocations[ID(status.DeviceKey)]
+	if !known.GetDone() && (status.Acknowledged || !known.GetAcknowledged()) && (status.Sealed || !known.GetSealed()) {
 		a.revocations[ID(status.DeviceKey)] = status
 	}
 }

@@ -79,9 +79,15 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 			return Position{}, err
 		}
 		position, err := m.attemptSend(ctx)
-		needsSync = isOutdatedMessage(err)
-		if !needsSync && !isAnyError(err, errNotActive, errStateChanged) {
+		if !isOutdatedMessage(err) && !isAnyError(err, errNotActive, errStateChanged) {
 			return position, err
+		}
+		missed := getMissedRecords(err)
+		needsSync = isOutdatedMessage(err) && missed == nil
+		if hasCode(err, korvelv1.Error_GROUP_SEALED) && missed != nil {
+			if err := m.group.awaitUnseal(ctx, missed.Epoch); err != nil {
+				return Position{}, err
+			}
 		}
 		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount-1, maxConflictDelay)); err != nil {
 			return Position{}, err
@@ -165,7 +171,7 @@ func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRe
 
 // submitMessage sends request, which was encrypted in epoch.
 func (g *group) submitMessage(ctx context.Context, request *korvelv1.SendRequest, epoch uint64) (Position, error) {
-	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Send{Send: request}})
+	response, err := g.callSend(ctx, request, epoch)
 	if hasCode(err, korvelv1.Error_DUPLICATE_GENERATION) {
 		digest := computeMessageDigest(request.Message)
 		// The next attempt meets any error of this update again.

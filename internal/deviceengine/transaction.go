@@ -260,12 +260,19 @@ func (t *transaction) decryptMessage(record *korvelv1.Record) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	// No member may relay for another, whose device could be revoked.
-	if signer := readCredential(decrypted.SenderLeaf.Credential).User; signer != record.User {
-		return nil, fmt.Errorf("%w: user %q submitted a message of user %q", mls.ErrInvalidSender, record.User, signer)
+	if err := checkSubmitter(record, decrypted.SenderLeaf); err != nil {
+		return nil, err
 	}
 	t.mls = next
 	return decrypted.Plaintext, nil
+}
+
+// checkSubmitter refuses a message that one member relays for another, whose device could be revoked.
+func checkSubmitter(record *korvelv1.Record, senderLeaf *mls.LeafNode) error {
+	if signer := readCredential(senderLeaf.Credential).User; signer != record.User {
+		return fmt.Errorf("%w: user %q submitted a message of user %q", mls.ErrInvalidSender, record.User, signer)
+	}
+	return nil
 }
 
 func (t *transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool) error {

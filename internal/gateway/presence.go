@@ -75,3 +75,10 @@ func fetchConnectedDevices(ctx context.Context, router shard.Router, node shard.
 	}
 	return deviceKeys
 }
+
+// GetPresence returns the keys of the devices of user that have a session. isKnown is false if a gateway
+// is subscribed to the account, but none reports a device.
+func (p *Publisher) GetPresence(ctx context.Context, id shard.ID, user string) (deviceKeys [][]byte, isKnown bool) {
+	deviceKeys = p.ListConnectedDevices(ctx, id, []string{user})[user]
+	return deviceKeys, len(deviceKeys) > 0 || !p.IsOnline(id, user)
+}

@@ -157,7 +157,7 @@ func (c *forwardedCall) handleReply(response []byte, err error) {
 		c.fail(servicepb.ConvertError(err))
 	case len(response) > flowcontrol.RequestOverheadBytes && s.connection.outbox.exceedsBacklog(2*responseBacklogBytes):
 		c.withholdResponse(s.connection.gateway.shedRequest("output", errSlowReader.Error()))
-	case c.kind.outlivesSession:
+	case c.kind.outlivesSession && !hasMissedRecords(response):
 		c.respond(response)
 	default:
 		// P6: a request that waited in its shard may have read records from after a revocation.
@@ -169,6 +169,12 @@ func (c *forwardedCall) handleReply(response []byte, err error) {
 			}
 		})
 	}
+}
+
+var fieldErrorMissed = findField(&korvelv1.Error{}, "missed")
+
+func hasMissedRecords(response []byte) bool {
+	return findEncodedField(findEncodedField(response, fieldResponseError).bytes, fieldErrorMissed).isBytes
 }
 
 func (c *forwardedCall) withholdResponse(cause *korvelv1.Error) {

@@ -104,6 +104,13 @@ func (h *Handshake) IsExternal() bool {
 	return h.message.Public.Sender.Type == mls.SenderNewMemberCommit
 }
 
+// MayReplaceLeaves is false for a member's commit that at most adds members and updates its sender's leaf.
+func (h *Handshake) MayReplaceLeaves() bool {
+	return slices.ContainsFunc(h.message.Public.Commit.Proposals, func(entry mls.ProposalOrRef) bool {
+		return entry.Proposal == nil || entry.Proposal.Type != mls.ProposalAdd
+	})
+}
+
 // FindRefresher reports whether the sender's new leaf has a certified revocation count above
 // currentCount. It needs no epoch, so it also works for a commit that has lost its epoch.
 func (a *Admitter) FindRefresher(h *Handshake, currentCount uint64) (Refresher, bool) {
@@ -231,7 +238,7 @@ func (a *Admission) addChanges(summary *mls.CommitSummary) {
 		if summary.External {
 			a.addJoin(next, korvelv1.GetJoinResponse_EXTERNAL_COMMIT, nil)
 		} else if isRefresh {
-			a.addChange(next.User, korvelv1.Membership_MEMBER, next.RevocationCount)
+			a.addChange(next.User, korvelv1.Membership_MEMBER, next.RevocationCount).IsDelegated = change.Index != summary.Committer
 		}
 	}
 	proposedByService := map[mls.LeafIndex]bool{}
@@ -252,8 +259,10 @@ func (a *Admission) addChanges(summary *mls.CommitSummary) {
 	}
 }
 
-func (a *Admission) addChange(user string, state korvelv1.Membership_State, revocationCount uint64) {
-	a.Command.Changes = append(a.Command.Changes, &grouppb.MemberChange{User: user, State: state, RevocationCount: revocationCount})
+func (a *Admission) addChange(user string, state korvelv1.Membership_State, revocationCount uint64) *grouppb.MemberChange {
+	change := &grouppb.MemberChange{User: user, State: state, RevocationCount: revocationCount}
+	a.Command.Changes = append(a.Command.Changes, change)
+	return change
 }
 
 // FindChange returns the commit's effect on user, or nil if it has none.

@@ -71,6 +71,7 @@ func (t *transaction) startEpoch(group *groupState, epoch uint64, commit *groupp
 	if commit.EndsMessageWindow {
 		group.FirstMessageEpoch = epoch
 	}
+	t.queueEscrowExpiry(group)
 	t.saveRow(epochTable.buildNumberKey(group.id, epoch), commit.Next)
 	t.store.Set(treeTable.buildNumberKey(group.id, epoch), commit.Tree)
 	for index, part := range commit.WelcomeParts {
@@ -92,13 +93,13 @@ func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChan
 		member = &grouppb.Member{}
 	}
 	wasMember, isMember := member.State == korvelv1.Membership_MEMBER, change.State == korvelv1.Membership_MEMBER
+	var evictionSequence uint64
 	switch {
 	case isMember && !wasMember:
 		group.MemberCount++
 		group.LastAdditionSequence = group.head
 		group.addSender([]byte(change.User))
-		kept := member.Spans[max(0, len(member.Spans)+1-maxSpans):]
-		member.Spans = append(kept, &grouppb.Span{FirstSequence: group.head, FirstEpoch: group.Epoch})
+		evictionSequence = openSpan(member, group)
 	case wasMember && !isMember:
 		group.MemberCount--
 		span := member.Spans[len(member.Spans)-1]
@@ -110,10 +111,28 @@ func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChan
 	member.State, member.RevocationCount, member.Sequence = change.State, change.RevocationCount, group.head
 	if change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED {
 		kept := member.Joins[max(0, len(member.Joins)+1-maxJoins):]
-		member.Joins = append(kept, &grouppb.Join{Sequence: group.head, Epoch: group.Epoch, Kind: change.JoinKind, WelcomeIndex: change.WelcomeIndex})
+		member.Joins = append(kept, &grouppb.Join{
+			Sequence: group.head, Epoch: group.Epoch, Kind: change.JoinKind, WelcomeIndex: change.WelcomeIndex,
+			EvictionSequence: evictionSequence,
+		})
 	}
+	member.IsDelegated = change.IsDelegated
+	t.enforceMinimum(group, change.User, member, t.GetMinimum(change.User))
 	t.saveRow(memberTable.buildNameKey(group.id, change.User), member)
 	return member
+}
+
+// openSpan lets member, who has no leaf, read from the group's head. An eviction does not interrupt
+// a membership (P7), so the span that it closed continues instead.
+func openSpan(member *grouppb.Member, group *groupState) (evictionSequence uint64) {
+	if member.State == korvelv1.Membership_EVICTED {
+		span := member.Spans[len(member.Spans)-1]
+		evictionSequence, span.LastSequence, span.LastEpoch = span.LastSequence, 0, 0
+		return evictionSequence
+	}
+	kept := member.Spans[max(0, len(member.Spans)+1-maxSpans):]
+	member.Spans = append(kept, &grouppb.Span{FirstSequence: group.head, FirstEpoch: group.Epoch})
+	return 0
 }
 
 // ListJoiningUsers returns the users whose leaves enter the group.

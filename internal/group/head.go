@@ -9,8 +9,8 @@ import (
 // FindPosition returns the position of a group for a fetch of user, or zero if it is not cached.
 // The caller must exclude Apply.
 func (m *Machine) FindPosition(id ID, user string) Position {
-	m.readMutex.Lock()
-	defer m.readMutex.Unlock()
+	m.cacheMutex.Lock()
+	defer m.cacheMutex.Unlock()
 	group, found := m.groups.Get(id)
 	position := group.getPosition()
 	if found && group.hasSender([]byte(user)) {
@@ -45,8 +45,8 @@ func NewHeadQuery(topics []servicepb.GroupTopic, heads []servicepb.GroupHead) *H
 // StartHeadQuery answers the topics that the cache can. It may be repeated before ReadMisses.
 // The caller must exclude Apply.
 func (m *Machine) StartHeadQuery(q *HeadQuery) {
-	m.readMutex.Lock()
-	defer m.readMutex.Unlock()
+	m.cacheMutex.Lock()
+	defer m.cacheMutex.Unlock()
 	q.misses = q.misses[:0]
 	for index, topic := range q.topics {
 		if group, found := m.groups.Get(topic.ID); !found || !group.fillHead(&q.heads[index], topic.User) {
@@ -95,8 +95,8 @@ func (q *HeadQuery) ReadMisses(v *View) error {
 // each group that it changes, so an absent group is unchanged if the cache has dropped nothing.
 // The caller must exclude Apply.
 func (m *Machine) FinishHeadQuery(q *HeadQuery) {
-	m.readMutex.Lock()
-	defer m.readMutex.Unlock()
+	m.cacheMutex.Lock()
+	defer m.cacheMutex.Unlock()
 	for _, loaded := range q.loadedGroups {
 		if m.groups.generation != q.cacheGeneration {
 			return

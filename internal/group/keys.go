@@ -25,20 +25,24 @@ const (
 	outboxKeyspace                          // outbox ID
 	expiryKeyspace                          // clock, group, table
 	groupKeyspace                           // group, table, the table's key
+	minimumKeyspace                         // user
 )
 
 // table follows the group in a key, so that the rows of a small group share a storage block.
 type table byte
 
 const (
-	groupTable   table = iota // no key
-	barTable                  // attempt hash
-	removalTable              // user
-	memberTable               // user
-	epochTable                // epoch
-	treeTable                 // epoch
-	welcomeTable              // epoch, part
-	recordTable               // sequence
+	groupTable      table = iota // no key
+	barTable                     // attempt hash
+	removalTable                 // user
+	memberTable                  // user
+	epochTable                   // epoch
+	treeTable                    // epoch
+	welcomeTable                 // epoch, part
+	recordTable                  // sequence
+	staleLeafTable               // user
+	escrowUserTable              // user
+	escrowTable                  // epoch
 )
 
 func (t table) appendPrefix(dst []byte, id ID) []byte {
@@ -56,6 +60,8 @@ func (t table) buildNameKey(id ID, name string) []byte { return append(t.buildPr
 func parseKeyNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
 func buildCountersKey() []byte { return []byte{byte(countersKeyspace)} }
+
+func buildMinimumKey(user string) []byte { return append([]byte{byte(minimumKeyspace)}, user...) }
 
 func buildOutboxKey(outboxID uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{byte(outboxKeyspace)}, outboxID)

@@ -19,8 +19,8 @@ const (
 
 // Machine is the deterministic state machine of one group shard.
 type Machine struct {
-	// readMutex serializes the methods that use groups while Apply is excluded.
-	readMutex     sync.Mutex
+	// cacheMutex guards groups and its values.
+	cacheMutex    sync.Mutex
 	getCacheBytes func() int
 	// groups and counters are derived from the store and never affect a result.
 	groups   *Cache[*groupState]
@@ -37,6 +37,8 @@ func NewMachine(getCacheBytes func() int) *Machine {
 
 // ResetCaches implements shard.StateMachine.
 func (m *Machine) ResetCaches() {
+	m.cacheMutex.Lock()
+	defer m.cacheMutex.Unlock()
 	m.groups.dropEntries()
 	m.counters = nil
 }
@@ -85,6 +87,8 @@ type transaction struct {
 // Apply implements shard.StateMachine. It returns a *Result. It panics on a command or row that
 // it cannot read, because skipping one would make this replica diverge from the others.
 func (m *Machine) Apply(store shard.Store, command []byte) any {
+	m.cacheMutex.Lock()
+	defer m.cacheMutex.Unlock()
 	t := &m.transaction
 	*t = transaction{View: View{reader: store}, machine: m, store: store, result: &Result{}}
 	if len(command) > messageHeaderBytes && command[0] == messageCommandFormat {
@@ -112,6 +116,10 @@ func (t *transaction) applyCommand(command *grouppb.Command) error {
 		return t.applyCancelRejoin(id, body.CancelRejoin.User)
 	case *grouppb.Command_Refuse:
 		return t.applyRefuse(id, body.Refuse)
+	case *grouppb.Command_Seal:
+		t.applySeal(body.Seal)
+	case *grouppb.Command_DepositEscrow:
+		t.applyDepositEscrow(id, body.DepositEscrow)
 	case *grouppb.Command_Resolve:
 		t.applyResolve(body.Resolve)
 	case *grouppb.Command_AcknowledgeReports:

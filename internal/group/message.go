@@ -72,8 +72,9 @@ func (t *transaction) applyMessage(command []byte) (err error) {
 		return NewNotMemberError(id, string(message.user))
 	case cursor > group.head || message.epoch > group.Epoch:
 		return newInvalidError("epoch %d or after_sequence %d is ahead of the group's epoch %d and head %d", message.epoch, cursor, group.Epoch, group.head)
-	case message.epoch < group.FirstMessageEpoch || group.Epoch-message.epoch > korvelv1.MessageEpochWindow: // I4
-		return korvelv1.Errorf(korvelv1.Error_WRONG_EPOCH, "epoch %d accepts no more messages, the group's epoch is %d", message.epoch, group.Epoch)
+	}
+	if err := group.checkMessageEpoch(message.epoch); err != nil {
+		return err
 	}
 	t.result.GroupID, t.result.message = id, command[messageHeaderBytes:]
 	t.result.Sequence = t.appendEncodedRecord(group, t.result.message, message.computeFingerprint())
@@ -166,8 +167,8 @@ func (v *View) AdvanceMessageCursor(command []byte) (copySequence uint64, advanc
 // AdvanceCachedCursor is [View.AdvanceMessageCursor] without the store. It returns nil unless the
 // cached fingerprints exclude a copy. The caller must exclude Apply.
 func (m *Machine) AdvanceCachedCursor(command []byte) (advanced []byte) {
-	m.readMutex.Lock()
-	defer m.readMutex.Unlock()
+	m.cacheMutex.Lock()
+	defer m.cacheMutex.Unlock()
 	id, cursor, message := new(View).parseMessageCommand(command) // Apply has parsed it.
 	group, found := m.groups.Get(id)
 	if !found || cursor+1 < group.FirstSequence || group.head-cursor > uint64(len(group.fingerprints)) ||

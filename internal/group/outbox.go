@@ -17,7 +17,7 @@ func buildReport(id ID, user string, member *grouppb.Member) *servicepb.Membersh
 	if member != nil {
 		report.Membership = &korvelv1.Membership{
 			GroupId: id[:], State: member.State, RevocationCount: member.RevocationCount,
-			Sequence: member.Sequence, JoinSequence: member.Joins[len(member.Joins)-1].Sequence,
+			Sequence: member.Sequence, JoinSequence: member.Joins[len(member.Joins)-1].Sequence, Delegated: member.IsDelegated,
 		}
 	}
 	return report

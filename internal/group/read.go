@@ -125,6 +125,7 @@ func (v *View) GetJoin(id ID, user string, minSequence uint64) (*korvelv1.GetJoi
 		}
 	}
 	response := &korvelv1.GetJoinResponse{Kind: join.Kind, Sequence: join.Sequence, TreeEpoch: join.Epoch, LatestSequence: latest.Sequence}
+	response.EvictionSequence = join.EvictionSequence
 	for _, span := range member.Spans {
 		if span.FirstSequence < join.Sequence {
 			response.PreviousMemberSequence = min(cmp.Or(span.LastSequence, join.Sequence), join.Sequence-1)

@@ -108,6 +108,7 @@ func (t *transaction) applyCancelRejoin(id ID, user string) error {
 		return korvelv1.Errorf(korvelv1.Error_WRONG_EPOCH, "user %q has a leaf in epoch %d", user, group.Epoch)
 	case member.State == korvelv1.Membership_EVICTED:
 		t.removeWithoutCommit(group, user, member)
+		t.saveGroup(group)
 	}
 	return nil
 }

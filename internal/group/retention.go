@@ -40,9 +40,12 @@ func (t *transaction) applyExpire(command *grouppb.Expire) {
 		return len(dueKeys)*groupVisitBytes < budget
 	})
 	for _, key := range dueKeys {
+		value, _ := t.store.Get(key)
 		t.store.Delete(key)
 		if id, expiring := parseExpiryKey(key); expiring == barTable {
 			t.deleteExpiredBars(id, cutoff)
+		} else if expiring == escrowTable {
+			t.deleteExpiredEscrows(id, value)
 		} else if group := t.loadGroup(id); group != nil {
 			budget -= t.trimGroup(group, cutoff, command.RetentionSeconds/visitsPerRetention, budget)
 		}

@@ -81,14 +81,23 @@ func (v *View) GetGroup(id ID) *grouppb.Group {
 	return getRow[grouppb.Group](v, groupTable.buildPrefix(id))
 }
 
-// readGroup returns nil if the group does not exist.
-func (v *View) readGroup(id ID) *groupState {
+// readGroupRow is readGroup without the head.
+func (v *View) readGroupRow(id ID) *groupState {
 	value, found := v.reader.Get(groupTable.buildPrefix(id))
 	if !found {
 		return nil
 	}
 	group := newGroupState(id)
 	v.unmarshalRow(&group.Group, value)
+	return group
+}
+
+// readGroup returns nil if the group does not exist.
+func (v *View) readGroup(id ID) *groupState {
+	group := v.readGroupRow(id)
+	if group == nil {
+		return nil
+	}
 	group.head = group.FirstSequence - 1
 	prefix := recordTable.buildPrefix(id)
 	if key := v.reader.FindLastKey(prefix, shard.ComputePrefixEnd(prefix)); key != nil {

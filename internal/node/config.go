@@ -74,6 +74,7 @@ type SignInConfig struct {
 // ServiceConfig holds the policies of the account and group services.
 type ServiceConfig struct {
 	EvictionDelay  Duration `toml:"eviction_delay,omitempty"`
+	SiblingTimeout Duration `toml:"sibling_timeout,omitempty"`
 	Retention      Duration `toml:"retention,omitempty"`
 	MaxPushDelay   Duration `toml:"max_push_delay,omitempty"`
 	WakeWebhookURL string   `toml:"wake_webhook_url,omitempty"`

@@ -160,6 +160,7 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 	accounts := accountservice.Config{
 		Issuer: &n.secrets, KeySet: &n.secrets, SignIn: n.signIn,
 		PublishUpdate: publisher.PublishAccountUpdate, IsOnline: publisher.IsOnline,
+		GetPresence: publisher.GetPresence, SiblingTimeout: policy.SiblingTimeout.Duration,
 		EvictionDelay: policy.EvictionDelay.Duration, Metrics: n.accountMetrics, Logger: n.logger,
 	}
 	groups := groupservice.Config{

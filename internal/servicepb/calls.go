@@ -20,6 +20,8 @@ const (
 	MethodReportMemberships
 	MethodResolveJoin
 	MethodEvict
+	MethodSeal
+	MethodExpedite
 	MethodSubscribe
 	// MethodChunkedRequest is MethodDeviceRequest with a ChunkedResponse as its reply.
 	MethodChunkedRequest
@@ -45,10 +47,12 @@ var (
 	GetDeviceState    = NewStub[Caller, DeviceState](MethodGetDeviceState).WithClass(traffic.Revocation)
 	RenewLease        = NewStub[LeaseRequest, LeaseGrant](MethodRenewLease).WithClass(traffic.Control)
 	PrepareJoins      = NewStub[PrepareJoinRequest, PrepareJoinResponse](MethodPrepareJoin).WithClass(traffic.Revocation)
+	Expedite          = NewStub[ExpediteRequest, ExpediteResponse](MethodExpedite).WithClass(traffic.Revocation)
 	ReportMemberships = NewStub[MembershipReports, Empty](MethodReportMemberships).WithClass(traffic.Revocation)
 
 	// Served by group shards.
 	ResolveJoins = NewStub[ResolveJoinRequest, MembershipReports](MethodResolveJoin).WithClass(traffic.Revocation)
+	Seal         = NewStub[SealRequest, Empty](MethodSeal).WithClass(traffic.Revocation)
 	Evict        = NewStub[EvictRequest, Empty](MethodEvict).WithClass(traffic.Revocation)
 )
 

@@ -148,10 +148,10 @@ type Account struct {
 	// The rows of KeyPackages that expire up to this time may have been deleted.
 	DeletedExpiryUnixMs       int64  `protobuf:"varint,21,opt,name=deleted_expiry_unix_ms,json=deletedExpiryUnixMs,proto3" json:"deleted_expiry_unix_ms,omitempty"`
 	LastResortCredentialEpoch uint64 `protobuf:"varint,22,opt,name=last_resort_credential_epoch,json=lastResortCredentialEpoch,proto3" json:"last_resort_credential_epoch,omitempty"`
-	// In ascending order. Only the first can have no unsealed shard.
+	// In ascending order of revocation count.
 	Seals []*SealProgress `protobuf:"bytes,23,rep,name=seals,proto3" json:"seals,omitempty"`
-	// Some group has evicted the user, and may encrypt to the keys of the user's devices.
-	HasBeenEvicted bool `protobuf:"varint,24,opt,name=has_been_evicted,json=hasBeenEvicted,proto3" json:"has_been_evicted,omitempty"`
+	// The number of MembershipRows with is_counted_as_evicted.
+	EvictedGroupCount uint32 `protobuf:"varint,24,opt,name=evicted_group_count,json=evictedGroupCount,proto3" json:"evicted_group_count,omitempty"`
 	// A rollback has lost the generation counters and used KeyPackages of lower credential epochs.
 	MinCredentialEpoch uint64 `protobuf:"varint,50,opt,name=min_credential_epoch,json=minCredentialEpoch,proto3" json:"min_credential_epoch,omitempty"`
 	// The time at which a restore last reopened a revocation.
@@ -360,11 +360,11 @@ func (x *Account) GetSeals() []*SealProgress {
 	return nil
 }
 
-func (x *Account) GetHasBeenEvicted() bool {
+func (x *Account) GetEvictedGroupCount() uint32 {
 	if x != nil {
-		return x.HasBeenEvicted
+		return x.EvictedGroupCount
 	}
-	return false
+	return 0
 }
 
 func (x *Account) GetMinCredentialEpoch() uint64 {
@@ -669,11 +669,13 @@ func (x *GenerationCounters) GetNextLeafNode() uint32 {
 }
 
 type MembershipRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Membership    *v1.Membership         `protobuf:"bytes,1,opt,name=membership,proto3" json:"membership,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Membership *v1.Membership         `protobuf:"bytes,1,opt,name=membership,proto3" json:"membership,omitempty"`
+	Version    uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Set with the state EVICTED, except by format version 1, whose evictions have no escrow.
+	IsCountedAsEvicted bool `protobuf:"varint,3,opt,name=is_counted_as_evicted,json=isCountedAsEvicted,proto3" json:"is_counted_as_evicted,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MembershipRow) Reset() {
@@ -718,6 +720,13 @@ func (x *MembershipRow) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *MembershipRow) GetIsCountedAsEvicted() bool {
+	if x != nil {
+		return x.IsCountedAsEvicted
+	}
+	return false
 }
 
 type Intent struct {
@@ -2135,7 +2144,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vaudit_count\x18\x04 \x01(\x04R\n" +
 	"auditCount\x12 \n" +
 	"\vincarnation\x18\x0e \x01(\x04R\vincarnation\x121\n" +
-	"\x14rollback_incarnation\x18\x0f \x01(\x04R\x13rollbackIncarnation\"\xd3\t\n" +
+	"\x14rollback_incarnation\x18\x0f \x01(\x04R\x13rollbackIncarnation\"\xd9\t\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
 	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12%\n" +
@@ -2163,8 +2172,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x1alast_resort_expiry_unix_ms\x18\x14 \x01(\x03R\x16lastResortExpiryUnixMs\x123\n" +
 	"\x16deleted_expiry_unix_ms\x18\x15 \x01(\x03R\x13deletedExpiryUnixMs\x12?\n" +
 	"\x1clast_resort_credential_epoch\x18\x16 \x01(\x04R\x19lastResortCredentialEpoch\x122\n" +
-	"\x05seals\x18\x17 \x03(\v2\x1c.korvel.account.SealProgressR\x05seals\x12(\n" +
-	"\x10has_been_evicted\x18\x18 \x01(\bR\x0ehasBeenEvicted\x120\n" +
+	"\x05seals\x18\x17 \x03(\v2\x1c.korvel.account.SealProgressR\x05seals\x12.\n" +
+	"\x13evicted_group_count\x18\x18 \x01(\rR\x11evictedGroupCount\x120\n" +
 	"\x14min_credential_epoch\x182 \x01(\x04R\x12minCredentialEpoch\x12(\n" +
 	"\x10reopened_unix_ms\x183 \x01(\x03R\x0ereopenedUnixMs\x124\n" +
 	"\x16skipped_sequence_count\x184 \x01(\x04R\x14skippedSequenceCount\"\xc0\x01\n" +
@@ -2190,12 +2199,13 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x12GenerationCounters\x12\x19\n" +
 	"\bepoch_id\x18\x01 \x01(\fR\aepochId\x12(\n" +
 	"\x10next_key_package\x18\x02 \x01(\rR\x0enextKeyPackage\x12$\n" +
-	"\x0enext_leaf_node\x18\x03 \x01(\rR\fnextLeafNode\"`\n" +
+	"\x0enext_leaf_node\x18\x03 \x01(\rR\fnextLeafNode\"\x93\x01\n" +
 	"\rMembershipRow\x125\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x15.korvel.v1.MembershipR\n" +
 	"membership\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"j\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
+	"\x15is_counted_as_evicted\x18\x03 \x01(\bR\x12isCountedAsEvicted\"j\n" +
 	"\x06Intent\x12/\n" +
 	"\x04join\x18\x01 \x01(\v2\x1b.korvel.service.PrepareJoinR\x04join\x12/\n" +
 	"\x13membership_sequence\x18\x02 \x01(\x04R\x12membershipSequence\"\xfe\x01\n" +

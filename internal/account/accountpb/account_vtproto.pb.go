@@ -64,7 +64,7 @@ func (m *Account) CloneVT() *Account {
 	r.LastResortExpiryUnixMs = m.LastResortExpiryUnixMs
 	r.DeletedExpiryUnixMs = m.DeletedExpiryUnixMs
 	r.LastResortCredentialEpoch = m.LastResortCredentialEpoch
-	r.HasBeenEvicted = m.HasBeenEvicted
+	r.EvictedGroupCount = m.EvictedGroupCount
 	r.MinCredentialEpoch = m.MinCredentialEpoch
 	r.ReopenedUnixMs = m.ReopenedUnixMs
 	r.SkippedSequenceCount = m.SkippedSequenceCount
@@ -289,6 +289,7 @@ func (m *MembershipRow) CloneVT() *MembershipRow {
 	}
 	r := new(MembershipRow)
 	r.Version = m.Version
+	r.IsCountedAsEvicted = m.IsCountedAsEvicted
 	if rhs := m.Membership; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Membership }); ok {
 			r.Membership = vtpb.CloneVT()
@@ -1067,13 +1068,8 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if m.HasBeenEvicted {
-		i--
-		if m.HasBeenEvicted {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.EvictedGroupCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictedGroupCount))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1616,6 +1612,16 @@ func (m *MembershipRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCountedAsEvicted {
+		i--
+		if m.IsCountedAsEvicted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -3223,8 +3229,8 @@ func (m *Account) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.HasBeenEvicted {
-		n += 3
+	if m.EvictedGroupCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EvictedGroupCount))
 	}
 	l = len(m.Organization)
 	if l > 0 {
@@ -3384,6 +3390,9 @@ func (m *MembershipRow) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.IsCountedAsEvicted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4797,9 +4806,9 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 24:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasBeenEvicted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictedGroupCount", wireType)
 			}
-			var v int
+			m.EvictedGroupCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4809,12 +4818,11 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.EvictedGroupCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasBeenEvicted = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Organization", wireType)
@@ -5715,6 +5723,26 @@ func (m *MembershipRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCountedAsEvicted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCountedAsEvicted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,6 +34,9 @@ type fixture struct {
 
 	updates   recorder[*korvelv1.AccountUpdate]
 	evictions recorder[*servicepb.EvictRequest]
+	seals     recorder[*servicepb.SealRequest]
+
+	isOffline, isPresenceUnknown atomic.Bool
 }
 
 type recorder[T any] struct {
@@ -44,6 +48,11 @@ func (r *recorder[T]) recordValue(value T) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.values = append(r.values, value)
+}
+
+func (r *recorder[T]) recordRequest(request T, reply func(*servicepb.Empty, error)) {
+	r.recordValue(request)
+	reply(nil, nil)
 }
 
 func (r *recorder[T]) takeValues() (values []T) {
@@ -73,11 +82,14 @@ func runWithFixture(t *testing.T, test func(*fixture)) {
 		issuer := mustSucceed(credential.NewIssuer(newTestDevice().privateKey))
 		factory := NewFactory(Config{
 			Issuer: issuer, KeySet: mustSucceed(credential.NewKeySet(issuer.PublicKey())), SignIn: &f.verifier, Metrics: f.metrics,
+			IsOnline: func(shard.ID, string) bool { return !f.isOffline.Load() }, GetPresence: f.getPresence,
 			PublishUpdate: func(_ shard.ID, _ string, update *korvelv1.AccountUpdate) { f.updates.recordValue(update) },
 		})
 		f.cluster = shardtest.NewCluster(t, shard.Layout{AccountShardCount: 1, GroupShardCount: 1}, map[shard.Kind]shard.ServiceFactory{
 			shard.KindAccount: factory,
-			shard.KindGroup:   func(shard.Replica, shard.Router) shard.Service { return groupStub{evictions: &f.evictions} },
+			shard.KindGroup: func(shard.Replica, shard.Router) shard.Service {
+				return groupStub{evictions: &f.evictions, seals: &f.seals}
+			},
 		})
 		f.laptop = f.enrolDevice(korvelv1.SignIn_ENROL)
 		f.phone = f.linkDevice(f.laptop)
@@ -103,20 +115,22 @@ func (v *plainTokenVerifier) VerifyToken(_ context.Context, token string) (*sign
 	return &signin.Identity{User: user, Nonce: nonce, Organization: v.organization}, nil
 }
 
-// groupStub reports every attempt as barred and records evictions. It applies no command.
+// groupStub reports every attempt as barred and records evictions and seals. It applies no command.
 type groupStub struct {
 	shard.Service
 	evictions *recorder[*servicepb.EvictRequest]
+	seals     *recorder[*servicepb.SealRequest]
 }
 
 func (groupStub) RunLeader(context.Context) {}
 
 func (g groupStub) HandleRequest(request shard.Request) {
-	if request.Method == servicepb.MethodEvict {
-		servicepb.Evict.Serve(request, func(input *servicepb.EvictRequest, reply func(*servicepb.Empty, error)) {
-			g.evictions.recordValue(input)
-			reply(nil, nil)
-		})
+	switch request.Method {
+	case servicepb.MethodEvict:
+		servicepb.Evict.Serve(request, g.evictions.recordRequest)
+		return
+	case servicepb.MethodSeal:
+		servicepb.Seal.Serve(request, g.seals.recordRequest)
 		return
 	}
 	servicepb.ResolveJoins.Serve(request, func(input *servicepb.ResolveJoinRequest, reply func(*servicepb.MembershipReports, error)) {

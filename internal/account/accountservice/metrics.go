@@ -12,6 +12,8 @@ import (
 var (
 	pendingRevocationsMetric   = prometheus.NewDesc("korvel_revocations_pending", "Revocations that are not done.", nil, nil)
 	pendingGroupsMetric        = prometheus.NewDesc("korvel_revocation_pending_groups", "Pending groups, summed over revocations.", nil, nil)
+	unsealedGroupsMetric       = prometheus.NewDesc("korvel_revocation_unsealed_groups", "Pending groups that are not sealed, summed over revocations.", nil, nil)
+	oldestUnsealedMetric       = prometheus.NewDesc("korvel_revocation_oldest_unsealed_seconds", "Age of the oldest revocation that is not sealed.", nil, nil)
 	oldestPendingMetric        = prometheus.NewDesc("korvel_revocation_oldest_pending_seconds", "Age of the oldest revocation that is not done.", nil, nil)
 	oldestUnacknowledgedMetric = prometheus.NewDesc("korvel_revocation_oldest_unacknowledged_seconds", "Age of the oldest revocation that is not acknowledged.", nil, nil)
 )
@@ -52,7 +54,10 @@ func (m *Metrics) Collect(metrics chan<- prometheus.Metric) {
 }
 
 func (m *Metrics) computeGauges() map[*prometheus.Desc]float64 {
-	gauges := map[*prometheus.Desc]float64{pendingRevocationsMetric: 0, pendingGroupsMetric: 0, oldestPendingMetric: 0, oldestUnacknowledgedMetric: 0}
+	gauges := map[*prometheus.Desc]float64{
+		pendingRevocationsMetric: 0, pendingGroupsMetric: 0, oldestPendingMetric: 0, oldestUnacknowledgedMetric: 0,
+		unsealedGroupsMetric: 0, oldestUnsealedMetric: 0,
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, revocations := range m.revocations {
@@ -62,6 +67,10 @@ func (m *Metrics) computeGauges() map[*prometheus.Desc]float64 {
 				gauges[pendingRevocationsMetric]++
 				gauges[pendingGroupsMetric] += float64(status.PendingCount)
 				gauges[oldestPendingMetric] = max(gauges[oldestPendingMetric], ageSeconds)
+			}
+			if !status.Sealed && !status.Done {
+				gauges[unsealedGroupsMetric] += float64(status.UnsealedCount)
+				gauges[oldestUnsealedMetric] = max(gauges[oldestUnsealedMetric], ageSeconds)
 			}
 			if !status.Acknowledged {
 				gauges[oldestUnacknowledgedMetric] = max(gauges[oldestUnacknowledgedMetric], ageSeconds)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/account"
+	"korvel.example/korvel/internal/account/accountpb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -25,19 +26,25 @@ type publisher struct {
 	changed notifier
 
 	mutex   sync.Mutex
-	changes map[string]account.Change
+	changes map[string]mergedChange
+}
+
+// mergedChange is the content of an account's next push.
+type mergedChange struct {
+	account.Change
+	urgentGroupIDs [][]byte
 }
 
 func newPublisher(s *service) *publisher {
-	return &publisher{service: s, changed: newNotifier(), changes: map[string]account.Change{}}
+	return &publisher{service: s, changed: newNotifier(), changes: map[string]mergedChange{}}
 }
 
 func (p *publisher) enqueueChange(change *account.Change) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	merged, found := p.changes[change.User]
-	if !found {
-		merged = *change
+	merged := p.changes[change.User]
+	if !merged.IsVisible {
+		merged.Change = *change
 	} else if len(merged.Memberships) < maxMergedMemberships {
 		merged.Memberships = append(merged.Memberships, change.Memberships...)
 	}
@@ -46,11 +53,26 @@ func (p *publisher) enqueueChange(change *account.Change) {
 	p.changed.notify()
 }
 
-func (p *publisher) takeChanges() map[string]account.Change {
+// enqueueUrgentGroup adds groupID to the next push for user, whose account is state.
+func (p *publisher) enqueueUrgentGroup(user string, state *accountpb.Account, groupID []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	merged, found := p.changes[user]
+	if !found {
+		merged.Change = account.Change{
+			User: user, Account: state, PreviousSequence: state.GetHeadSequence(), PreviousMembershipVersion: state.GetMembershipVersion(),
+		}
+	}
+	merged.urgentGroupIDs = append(merged.urgentGroupIDs, groupID)
+	p.changes[user] = merged
+	p.changed.notify()
+}
+
+func (p *publisher) takeChanges() map[string]mergedChange {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	changes := p.changes
-	p.changes = map[string]account.Change{}
+	p.changes = map[string]mergedChange{}
 	return changes
 }
 
@@ -65,8 +87,9 @@ func (p *publisher) publishChanges(ctx context.Context) {
 	}
 }
 
-func (p *publisher) publishChange(change account.Change) error {
+func (p *publisher) publishChange(change mergedChange) error {
 	if update := change.BuildUpdate(time.Now().UnixMilli()); update != nil && len(update.Memberships) <= maxMergedMemberships {
+		update.UrgentGroupIds = change.urgentGroupIDs
 		p.config.PublishUpdate(p.replica.ShardID(), change.User, update)
 		return nil
 	}
@@ -81,6 +104,7 @@ func (p *publisher) publishChange(change account.Change) error {
 	if last := len(update.Records) - 1; last >= 0 && len(update.Records[last].Body) > maxPushBytes {
 		update.Records, update.HasMore = update.Records[:last], true
 	}
+	update.UrgentGroupIds = change.urgentGroupIDs
 	p.config.PublishUpdate(p.replica.ShardID(), change.User, update)
 	return nil
 }

@@ -21,27 +21,26 @@ type reconciler struct {
 	*service
 	goroutines sync.WaitGroup
 
-	mutex   sync.Mutex
-	workers map[string]*revocationWorker
+	mutex    sync.Mutex
+	workers  map[string]*revocationWorker
+	sealRuns map[string]*sealRun
 }
 
 func newReconciler(s *service) *reconciler {
-	return &reconciler{service: s, workers: map[string]*revocationWorker{}}
+	return &reconciler{service: s, workers: map[string]*revocationWorker{}, sealRuns: map[string]*sealRun{}}
 }
 
 // runWorkers resumes the revocations of earlier terms, and returns once ctx and all workers have ended.
 func (r *reconciler) runWorkers(ctx context.Context) {
-	for {
-		users, err := readThrough(r.replica.ViewSnapshot, func(reader shard.Reader) ([]string, error) {
-			return account.FindUsers(reader, &korvelv1.FindUsersRequest{PendingOnly: true}), nil
+	r.retryUntilSuccess(ctx, "list pending revocations", func() error {
+		return r.replica.ViewSnapshot(func(reader shard.Reader) error {
+			for _, user := range account.FindUsers(reader, &korvelv1.FindUsersRequest{PendingOnly: true}) {
+				r.observeAccount(ctx, user, account.GetAccount(reader, user))
+				r.startSealer(ctx, user, false)
+			}
+			return nil
 		})
-		for _, user := range users {
-			r.observeAccount(ctx, user, true)
-		}
-		if r.logFailure(ctx, "list pending revocations", err); err == nil || !shard.SleepContext(ctx, time.Second) {
-			break
-		}
-	}
+	})
 	<-ctx.Done()
 	r.mutex.Lock() // After this critical section, observeAccount starts no worker.
 	r.workers = nil
@@ -49,16 +48,21 @@ func (r *reconciler) runWorkers(ctx context.Context) {
 	r.goroutines.Wait()
 }
 
-func (r *reconciler) observeAccount(ctx context.Context, user string, isPending bool) {
+func (r *reconciler) observeAccount(ctx context.Context, user string, state *accountpb.Account) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if worker := r.workers[user]; worker != nil {
+	worker := r.workers[user]
+	switch {
+	case worker != nil:
 		worker.changed.notify()
-	} else if isPending && ctx.Err() == nil {
+	case account.IsPending(state) && ctx.Err() == nil:
 		worker = &revocationWorker{service: r.service, user: user, changed: newNotifier(), evictionTimes: map[uint64]time.Time{}}
 		r.workers[user] = worker
 		r.goroutines.Go(func() { r.runWorker(ctx, worker) })
+	default:
+		return
 	}
+	worker.activity.observeAccount(state, time.Now())
 }
 
 func (r *reconciler) runWorker(ctx context.Context, worker *revocationWorker) {
@@ -95,6 +99,8 @@ type revocationWorker struct {
 	changed notifier
 	// evictionTimes is indexed by revocation count. It uses the monotonic clock.
 	evictionTimes map[uint64]time.Time
+	// activity is guarded by the reconciler's mutex.
+	activity siblingActivity
 }
 
 // reconcileAccount does the work that is due and returns the time until more can be due.
@@ -157,6 +163,15 @@ func (w *revocationWorker) evictStaleLeaves(ctx context.Context, state *accountp
 		request := &servicepb.EvictRequest{User: w.user, RevocationCount: revocationCount, MayRejoin: !state.Deactivated}
 		for _, membership := range batch {
 			request.GroupIds = append(request.GroupIds, membership.GroupId)
+		}
+		// The shard must know the surviving devices before it evicts.
+		if !account.IsShardSealed(state, state.RevocationCount, id) {
+			seal := &servicepb.SealRequest{
+				User: w.user, RevocationCount: state.RevocationCount, DeviceKeys: state.ActiveKeys, GroupIds: request.GroupIds,
+			}
+			if err := w.sendSeal(ctx, id, seal); err != nil {
+				return err
+			}
 		}
 		_, err := servicepb.Evict.Call(ctx, w.router, id, request)
 		return err

@@ -139,9 +139,9 @@ func (c deviceCall) getInnerGroup() (*korvelv1.Response, error) {
 }
 
 func (c deviceCall) getRevocation(request *korvelv1.GetRevocationRequest) (*korvelv1.Response, error) {
-	isOnline := c.config.IsOnline(c.replica.ShardID(), c.caller.User)
+	listing := account.Listing{IsOnline: c.config.IsOnline(c.replica.ShardID(), c.caller.User), Layout: c.router.Layout()}
 	return readAuthorized(c, func(reader shard.Reader, _ *accountpb.Account) (*korvelv1.Response, error) {
-		status, err := account.GetRevocation(reader, c.caller.User, request, isOnline)
+		status, err := account.GetRevocation(reader, c.caller.User, request, listing)
 		return &korvelv1.Response{Body: &korvelv1.Response_Revocation{Revocation: status}}, err
 	})
 }

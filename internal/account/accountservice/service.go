@@ -21,8 +21,9 @@ import (
 
 // Defaults of Config.
 const (
-	DefaultLeaseTerm     = 2 * time.Second
-	DefaultEvictionDelay = 10 * time.Minute
+	DefaultLeaseTerm      = 2 * time.Second
+	DefaultEvictionDelay  = 10 * time.Minute
+	DefaultSiblingTimeout = 5 * time.Second
 )
 
 // TokenVerifier is implemented by *signin.Verifier.
@@ -40,22 +41,32 @@ type Config struct {
 	PublishUpdate func(id shard.ID, user string, update *korvelv1.AccountUpdate)
 	// IsOnline reports whether any gateway has a session of user. The default is always true.
 	IsOnline func(id shard.ID, user string) bool
+	// GetPresence asks the gateways for the connected devices of user, and may block. isKnown is false if
+	// one of them does not answer, which is the default.
+	GetPresence func(ctx context.Context, id shard.ID, user string) (deviceKeys [][]byte, isKnown bool)
 	// LeaseTerm must be equal on all nodes, because a new leader waits for its predecessor's leases.
 	LeaseTerm time.Duration
 	// EvictionDelay is the time from a revocation until the service proposes removing stale leaves.
 	EvictionDelay time.Duration
-	Metrics       *Metrics
-	Logger        *slog.Logger
+	// SiblingTimeout replaces EvictionDelay in a group with a waiting sender, while no sibling is connected.
+	// A connected sibling may make no progress for twice as long.
+	SiblingTimeout time.Duration
+	Metrics        *Metrics
+	Logger         *slog.Logger
 }
 
 // NewFactory returns the factory of account shards.
 func NewFactory(config Config) shard.ServiceFactory {
 	config.LeaseTerm = cmp.Or(config.LeaseTerm, DefaultLeaseTerm)
 	config.EvictionDelay = cmp.Or(config.EvictionDelay, DefaultEvictionDelay)
+	config.SiblingTimeout = cmp.Or(config.SiblingTimeout, DefaultSiblingTimeout)
 	config.Metrics = cmp.Or(config.Metrics, NewMetrics())
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.PublishUpdate == nil {
 		config.PublishUpdate = func(shard.ID, string, *korvelv1.AccountUpdate) {}
+	}
+	if config.GetPresence == nil {
+		config.GetPresence = func(context.Context, shard.ID, string) ([][]byte, bool) { return nil, false }
 	}
 	if config.IsOnline == nil {
 		config.IsOnline = func(shard.ID, string) bool { return true }
@@ -124,7 +135,10 @@ func (s *service) ObserveApplied(results []any) {
 				leader.publisher.enqueueChange(change)
 			}
 			if len(change.Account.Revocations) > 0 {
-				leader.reconciler.observeAccount(leader.ctx, change.User, account.IsPending(change.Account))
+				leader.reconciler.observeAccount(leader.ctx, change.User, change.Account)
+			}
+			if change.HasRevocation || change.HasNewDevice && (account.IsPending(change.Account) || change.Account.EvictedGroupCount > 0) {
+				leader.reconciler.startSealer(leader.ctx, change.User, change.HasNewDevice)
 			}
 		}
 	}
@@ -155,6 +169,8 @@ func (s *service) HandleRequest(request shard.Request) {
 		s.serveLease(request)
 	case servicepb.MethodPrepareJoin:
 		s.servePrepareJoins(request)
+	case servicepb.MethodExpedite:
+		servicepb.Expedite.ServeInGoroutine(request, s.expediteRefreshes)
 	case servicepb.MethodReportMemberships:
 		s.serveReports(request)
 	case FindUsers.Method:

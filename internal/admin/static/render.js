@@ -7,6 +7,7 @@ const reasonDescriptions = {
   AWAITING_REFRESH: "A device of this user is replacing the keys",
   JOIN_UNRESOLVED: "Waiting for the group's shard to resolve a join",
   EVICTION_PROPOSED: "Waiting for any member to commit the user's removal",
+  AWAITING_SEAL: "Waiting for the group's shard to learn of the revocation",
 };
 
 function createElement(tag, properties, ...children) {
@@ -52,6 +53,7 @@ export function renderDevices(account, revokeDevice) {
 
 function describeRevocation(status) {
   if (status.done) return createLabel("good", "Done");
+  if (status.acknowledged && status.sealed) return createLabel("warning", "Locked out and sealed, groups pending");
   return createLabel("warning", status.acknowledged ? "Locked out, groups pending" : "Recorded, not yet acknowledged");
 }
 
@@ -61,9 +63,13 @@ export function renderRevocation(account, status) {
     createElement("div", { className: "heading" },
       createElement("h3", {}, "Revocation of ", createName(findDeviceName(account, status.deviceKey))), describeRevocation(status)),
     createElement("progress", { value: status.pendingCount ? finishedCount / (finishedCount + status.pendingCount) : Number(status.done) }),
-    createNote(`${status.refreshedCount} refreshed, ${status.evictedCount} evicted, ${status.pendingCount} pending. Reported ${formatTime(status.reportedUnixMs)}.`));
-  const rows = status.pending.slice(0, maxListedGroups).map((group) => [createElement("code", {}, formatHex(group.groupId)), reasonDescriptions[group.reason]]);
-  if (rows.length > 0) card.append(createTable(["Pending group", "Reason"], rows));
+    createNote(`${status.refreshedCount} refreshed, ${status.evictedCount} evicted, ${status.pendingCount} pending, ${status.unsealedCount} unsealed. Reported ${formatTime(status.reportedUnixMs)}.`));
+  const rows = status.pending.slice(0, maxListedGroups).map((group) => [
+    createElement("code", {}, formatHex(group.groupId)),
+    group.sealed ? createLabel("good", "Sealed") : createLabel("bad", "Not sealed: its shard has not answered"),
+    reasonDescriptions[group.reason],
+  ]);
+  if (rows.length > 0) card.append(createTable(["Pending group", "New messages", "Reason"], rows));
   if (status.pending.length > rows.length) card.append(createNote(`${status.pending.length - rows.length} more. "korvel admin status" lists all.`));
   return card;
 }

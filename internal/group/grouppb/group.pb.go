@@ -713,13 +713,11 @@ func (x *Minimum) GetDeviceKeys() [][]byte {
 
 // Escrow is the row of one epoch's message keys, encrypted for the devices of evicted users.
 type Escrow struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The shard's clock at the deposit.
-	Clock       uint32 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
-	MessageKeys []byte `protobuf:"bytes,2,opt,name=message_keys,json=messageKeys,proto3" json:"message_keys,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	MessageKeys []byte                 `protobuf:"bytes,1,opt,name=message_keys,json=messageKeys,proto3" json:"message_keys,omitempty"`
 	// Both lists have one element for each device.
-	DeviceKeys    [][]byte `protobuf:"bytes,3,rep,name=device_keys,json=deviceKeys,proto3" json:"device_keys,omitempty"`
-	WrappedKeys   [][]byte `protobuf:"bytes,4,rep,name=wrapped_keys,json=wrappedKeys,proto3" json:"wrapped_keys,omitempty"`
+	DeviceKeys    [][]byte `protobuf:"bytes,2,rep,name=device_keys,json=deviceKeys,proto3" json:"device_keys,omitempty"`
+	WrappedKeys   [][]byte `protobuf:"bytes,3,rep,name=wrapped_keys,json=wrappedKeys,proto3" json:"wrapped_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,13 +750,6 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
 	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Escrow) GetClock() uint32 {
-	if x != nil {
-		return x.Clock
-	}
-	return 0
 }
 
 func (x *Escrow) GetMessageKeys() []byte {
@@ -1700,13 +1691,12 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\aMinimum\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x1f\n" +
 	"\vdevice_keys\x18\x02 \x03(\fR\n" +
-	"deviceKeys\"\x85\x01\n" +
-	"\x06Escrow\x12\x14\n" +
-	"\x05clock\x18\x01 \x01(\rR\x05clock\x12!\n" +
-	"\fmessage_keys\x18\x02 \x01(\fR\vmessageKeys\x12\x1f\n" +
-	"\vdevice_keys\x18\x03 \x03(\fR\n" +
+	"deviceKeys\"o\n" +
+	"\x06Escrow\x12!\n" +
+	"\fmessage_keys\x18\x01 \x01(\fR\vmessageKeys\x12\x1f\n" +
+	"\vdevice_keys\x18\x02 \x03(\fR\n" +
 	"deviceKeys\x12!\n" +
-	"\fwrapped_keys\x18\x04 \x03(\fR\vwrappedKeys\"\xbd\x01\n" +
+	"\fwrapped_keys\x18\x03 \x03(\fR\vwrappedKeys\"\xbd\x01\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12$\n" +
 	"\x0elast_outbox_id\x18\x02 \x01(\x04R\flastOutboxId\x12.\n" +

@@ -248,7 +248,6 @@ func (m *Escrow) CloneVT() *Escrow {
 		return (*Escrow)(nil)
 	}
 	r := new(Escrow)
-	r.Clock = m.Clock
 	if rhs := m.MessageKeys; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1254,7 +1253,7 @@ func (m *Escrow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			copy(dAtA[i:], m.WrappedKeys[iNdEx])
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WrappedKeys[iNdEx])))
 			i--
-			dAtA[i] = 0x22
+			dAtA[i] = 0x1a
 		}
 	}
 	if len(m.DeviceKeys) > 0 {
@@ -1263,7 +1262,7 @@ func (m *Escrow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			copy(dAtA[i:], m.DeviceKeys[iNdEx])
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeviceKeys[iNdEx])))
 			i--
-			dAtA[i] = 0x1a
+			dAtA[i] = 0x12
 		}
 	}
 	if len(m.MessageKeys) > 0 {
@@ -1271,12 +1270,7 @@ func (m *Escrow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.MessageKeys)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MessageKeys)))
 		i--
-		dAtA[i] = 0x12
-	}
-	if m.Clock != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Clock))
-		i--
-		dAtA[i] = 0x8
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -2385,9 +2379,6 @@ func (m *Escrow) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Clock != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Clock))
-	}
 	l = len(m.MessageKeys)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4275,25 +4266,6 @@ func (m *Escrow) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
-			}
-			m.Clock = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Clock |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MessageKeys", wireType)
 			}
@@ -4327,7 +4299,7 @@ func (m *Escrow) UnmarshalVT(dAtA []byte) error {
 				m.MessageKeys = []byte{}
 			}
 			iNdEx = postIndex
-		case 3:
+		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeviceKeys", wireType)
 			}
@@ -4359,7 +4331,7 @@ func (m *Escrow) UnmarshalVT(dAtA []byte) error {
 			m.DeviceKeys = append(m.DeviceKeys, make([]byte, postIndex-iNdEx))
 			copy(m.DeviceKeys[len(m.DeviceKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 4:
+		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WrappedKeys", wireType)
 			}

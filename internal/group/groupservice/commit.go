@@ -26,6 +26,7 @@ type handshakeCall struct {
 	readLockCount   uint64
 	epoch           uint64
 	memberCount     int
+	hasStaleLeaves  bool
 	member          *grouppb.Member
 	removals        []*grouppb.Removal
 	appliedSequence uint64
@@ -45,7 +46,7 @@ func (c *handshakeCall) readRows() error {
 	}
 	err := c.readSnapshot(func(view *group.View) error {
 		row := view.GetGroup(c.id)
-		c.epoch, c.memberCount = row.GetEpoch(), int(row.GetMemberCount())
+		c.epoch, c.memberCount, c.hasStaleLeaves = row.GetEpoch(), int(row.GetMemberCount()), row.GetStaleLeafCount() > 0
 		if c.member = view.GetMember(c.id, c.caller.User); c.epoch == c.handshake.Epoch {
 			c.removals = view.ListRemovals(c.id, row)
 		} else if c.handshake.IsCommit() {
@@ -133,7 +134,10 @@ func (c *handshakeCall) tryCommit() error {
 // acquireTurn holds an ordinary commit back during another user's turn. It then usually has lost
 // its epoch, which spares both its validation and a bar.
 func (c *handshakeCall) acquireTurn() error {
-	if err := c.checkTurn(); err != nil || !c.coordinator.queue.Excludes(c.caller.User, time.Now()) {
+	if err := c.checkTurn(); err != nil {
+		return err
+	}
+	if err := c.yieldToRefreshes(); err != nil || !c.coordinator.queue.Excludes(c.caller.User, time.Now()) {
 		return err
 	}
 	if _, isRefresh := c.findRefresher(); isRefresh {

@@ -23,6 +23,7 @@ type coordinator struct {
 	schedule    group.Schedule
 	queue       group.CommitQueue
 	repairLease group.RepairLease
+	sealWait    group.SealWait
 	// epoch is the one that schedule refers to.
 	epoch uint64
 	// changed, if not nil, is closed once getVersion differs from version.
@@ -52,7 +53,9 @@ func (c *coordinator) runUnlocked(task func() error) error {
 	return task()
 }
 
-func (c *coordinator) getVersion() uint64 { return c.schedule.Version + c.queue.Version }
+func (c *coordinator) getVersion() uint64 {
+	return c.schedule.Version + c.queue.Version + c.sealWait.Version
+}
 
 func (c *coordinator) wakeWaiters() {
 	if c.changed != nil && c.version != c.getVersion() {
@@ -150,7 +153,8 @@ func (s *coordinatorSet) lockGroup(id group.ID) (_ *coordinator, unlock func()) 
 
 func isUnused(_ group.ID, c *coordinator) bool {
 	now := time.Now()
-	return c.referenceCount == 0 && c.schedule.IsIdle(now) && c.queue.IsIdle(now) && c.repairLease.IsIdle(now)
+	return c.referenceCount == 0 && c.schedule.IsIdle(now) && c.queue.IsIdle(now) && c.repairLease.IsIdle(now) &&
+		c.sealWait.IsIdle(now)
 }
 
 func (s *coordinatorSet) runCleanup(ctx context.Context) {

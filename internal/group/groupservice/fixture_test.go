@@ -26,7 +26,9 @@ import (
 type fakeAccounts struct {
 	shard.StateMachine
 	// onPrepare, if set, runs after an intent is recorded and before the reply.
-	onPrepare func(*servicepb.JoinAttempt)
+	onPrepare    func(*servicepb.JoinAttempt)
+	verdict      servicepb.ExpediteResponse_Verdict
+	inquiryCount atomic.Int32
 
 	mutex            sync.Mutex
 	revocationCounts map[string]uint64
@@ -46,6 +48,8 @@ func (a *fakeAccounts) HandleRequest(request shard.Request) {
 	switch request.Method {
 	case servicepb.MethodPrepareJoin:
 		servicepb.PrepareJoins.ServeInGoroutine(request, a.prepareJoins)
+	case servicepb.MethodExpedite:
+		servicepb.Expedite.ServeInGoroutine(request, a.expediteRefreshes)
 	case servicepb.MethodReportMemberships:
 		servicepb.ReportMemberships.ServeInGoroutine(request, a.recordReports)
 	default:
@@ -87,7 +91,8 @@ func (a *fakeAccounts) recordReports(_ context.Context, request *servicepb.Membe
 // deposableReplica can stop confirming its leadership while its leader context stays alive.
 type deposableReplica struct {
 	shard.Replica
-	isDeposed *atomic.Bool
+	isDeposed         *atomic.Bool
+	onMessageProposal *atomic.Pointer[func()]
 }
 
 func (r deposableReplica) ReadBarrier(ctx context.Context) error {
@@ -114,7 +119,9 @@ type fixture struct {
 	id        group.ID
 	members   []*grouptest.Member
 	isDeposed atomic.Bool
-	events    []*servicepb.GroupEvent
+	// onMessageProposal, if set, runs once before a message enters the log.
+	onMessageProposal atomic.Pointer[func()]
+	events            []*servicepb.GroupEvent
 }
 
 const testRetention = 1000 * time.Second
@@ -141,7 +148,7 @@ func runWithGroup(t *testing.T, memberCount int, test func(*fixture)) {
 		f.cluster = shardtest.NewCluster(t, testLayout, map[shard.Kind]shard.ServiceFactory{
 			shard.KindAccount: func(shard.Replica, shard.Router) shard.Service { return f.accounts },
 			shard.KindGroup: func(replica shard.Replica, router shard.Router) shard.Service {
-				return factory(deposableReplica{replica, &f.isDeposed}, router)
+				return factory(deposableReplica{replica, &f.isDeposed, &f.onMessageProposal}, router)
 			},
 		})
 		for index := range memberCount {

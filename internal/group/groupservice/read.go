@@ -35,6 +35,12 @@ func (c *call) serveRead(request *korvelv1.Request) (*korvelv1.Response, error) 
 			response.Tree = snappy.Encode(nil, response.Tree)
 		}
 		return &korvelv1.Response{Body: &korvelv1.Response_GroupInfo{GroupInfo: response}}, err
+	case *korvelv1.Request_AwaitUnseal:
+		response, err := c.awaitUnseal(body.AwaitUnseal)
+		return &korvelv1.Response{Body: &korvelv1.Response_Unseal{Unseal: response}}, err
+	case *korvelv1.Request_GetEscrow:
+		response, err := c.getEscrow(body.GetEscrow)
+		return &korvelv1.Response{Body: &korvelv1.Response_Escrow{Escrow: response}}, err
 	case *korvelv1.Request_LeaseRepair:
 		response, err := c.leaseRepair(body.LeaseRepair)
 		return &korvelv1.Response{Body: &korvelv1.Response_RepairLease{RepairLease: response}}, err

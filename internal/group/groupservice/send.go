@@ -46,53 +46,115 @@ func (reply replyFunc) sendSequence(sequence uint64) {
 	reply.sendResponse(&buffer.response, nil)
 }
 
-// sendMessage proposes a message without reading any state or starting a goroutine. Apply makes
-// every decision, so a refusal is as linearizable as an acknowledgement.
-func (s *service) sendMessage(ctx context.Context, id group.ID, buffer *sendBuffer, reply replyFunc) {
-	command, err := group.EncodeMessage(id, buffer.input.Caller.User, buffer.input.Request.GetSend())
-	sendBuffers.Put(buffer)
-	if err != nil {
-		reply.sendResponse(servicepb.NewErrorResponse(err), nil)
-		return
-	}
-	s.proposeMessage(ctx, command, reply)
+// messageCall is a send on its way to the log.
+type messageCall struct {
+	*service
+	ctx           context.Context
+	id            group.ID
+	user          string
+	afterSequence uint64
+	canEscrow     bool
+	command       []byte
+	reply         replyFunc
 }
 
-func (s *service) proposeMessage(ctx context.Context, command []byte, reply replyFunc) {
-	s.replica.ProposeAsync(ctx, command, func(untyped any, err error) {
+// sendMessage usually proposes a message without reading the store or starting a goroutine.
+func (s *service) sendMessage(ctx context.Context, id group.ID, buffer *sendBuffer, reply replyFunc) {
+	user, request := buffer.input.Caller.User, buffer.input.Request.GetSend()
+	command, err := group.EncodeMessage(id, user, request)
+	c := &messageCall{
+		service: s, ctx: ctx, id: id, user: user, afterSequence: request.AfterSequence, canEscrow: request.CanEscrow,
+		command: command, reply: reply,
+	}
+	sendBuffers.Put(buffer)
+	switch {
+	case err != nil:
+		reply.sendResponse(servicepb.NewErrorResponse(err), nil)
+	case s.NeedsScreening(command):
+		go c.screenMessage()
+	default:
+		c.proposeMessage()
+	}
+}
+
+// screenMessage keeps a message that applied state refuses out of the Raft log (P8).
+func (c *messageCall) screenMessage() {
+	var screening group.Screening
+	var err error
+	if c.ConfirmScreening(c.command) {
+		err = c.scanSnapshot(func(view *group.View) (err error) {
+			screening, err = view.ScreenMessage(c.command)
+			if screening.NeedsEscrow && c.canEscrow {
+				return view.ListEscrowUsers(c.id).NewRefusal(c.config.SenderKey)
+			}
+			return err
+		})
+	}
+	c.finishSearch(screening.CopySequence, err)
+}
+
+func (c *messageCall) proposeMessage() {
+	c.replica.ProposeAsync(c.ctx, c.command, func(untyped any, err error) {
 		switch result, _ := untyped.(*group.Result); {
 		case err != nil:
-			reply(nil, err)
+			c.reply(nil, err)
 		case result.Err == nil:
-			reply.sendSequence(result.Sequence)
+			c.reply.sendSequence(result.Sequence)
 		case errors.Is(result.Err, group.ErrCursorTooOld):
-			go s.searchAndProposeMessage(ctx, command, reply)
+			go c.searchForCopy()
 		default:
-			reply.sendResponse(servicepb.NewErrorResponse(result.Err), nil)
+			go c.refuseMessage(result.Err)
 		}
 	})
 }
 
-// searchAndProposeMessage performs a long duplicate search outside the apply loop.
-func (s *service) searchAndProposeMessage(ctx context.Context, command []byte, reply replyFunc) {
+// searchForCopy performs a long duplicate search outside the apply loop.
+func (c *messageCall) searchForCopy() {
 	var advanced []byte
-	if s.useCache(func() { advanced = s.AdvanceCachedCursor(command) }) == nil && advanced != nil {
-		s.proposeMessage(ctx, advanced, reply)
+	if c.useCache(func() { advanced = c.AdvanceCachedCursor(c.command) }) == nil && advanced != nil {
+		c.command = advanced
+		c.proposeMessage()
 		return
 	}
 	var copySequence uint64
-	err := s.scanWorkers.runTask(func() error {
-		return s.readSnapshot(func(view *group.View) (err error) {
-			copySequence, command, err = view.AdvanceMessageCursor(command)
-			return err
-		})
+	err := c.scanSnapshot(func(view *group.View) (err error) {
+		copySequence, c.command, err = view.AdvanceMessageCursor(c.command)
+		return err
 	})
+	c.finishSearch(copySequence, err)
+}
+
+func (c *messageCall) scanSnapshot(read func(*group.View) error) error {
+	return c.scanWorkers.runTask(func() error { return c.readSnapshot(read) })
+}
+
+func (c *messageCall) finishSearch(copySequence uint64, err error) {
 	switch {
+	case isEpochRefusal(err):
+		c.refuseMessage(err)
 	case err != nil:
-		reply.sendResponse(s.confirmRefusal(ctx, nil, err))
+		c.reply.sendResponse(c.confirmRefusal(c.ctx, nil, err))
 	case copySequence != 0:
-		reply.sendSequence(copySequence)
+		c.reply.sendSequence(copySequence)
 	default:
-		s.proposeMessage(ctx, command, reply)
+		c.proposeMessage()
 	}
+}
+
+func isEpochRefusal(err error) bool {
+	code := korvelv1.GetErrorCode(err)
+	return code == korvelv1.Error_WRONG_EPOCH || code == korvelv1.Error_GROUP_SEALED
+}
+
+// refuseMessage replies with a final refusal, and with the records that spare the sender a fetch.
+func (c *messageCall) refuseMessage(err error) {
+	refusal, sender := servicepb.ConvertError(err), &call{service: c.service, ctx: c.ctx, id: c.id, caller: &servicepb.Caller{User: c.user}}
+	if refusal.Code == korvelv1.Error_GROUP_SEALED {
+		// The siblings learn of the sender one round trip before its AwaitUnseal, which repeats a failure here.
+		_, _ = sender.waitAsSender(0)
+	}
+	if isEpochRefusal(err) {
+		refusal.Missed, _ = sender.fetchReplay(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true})
+	}
+	c.reply.sendResponse(servicepb.NewErrorResponse(refusal), nil)
 }

@@ -66,7 +66,9 @@ type service struct {
 	router       shard.Router
 	coordinators coordinatorSet
 	outbox       atomic.Pointer[outbox]
-	events       group.EventBuffer
+	// leadershipStart is nil on a follower.
+	leadershipStart atomic.Pointer[time.Time]
+	events          group.EventBuffer
 }
 
 // NewFactory returns the factory of one node's group shards.
@@ -102,6 +104,8 @@ func (s *service) HandleRequest(request shard.Request) {
 		servicepb.GetHeads.ServeInGoroutine(request, s.getHeads)
 	case servicepb.MethodResolveJoin:
 		servicepb.ResolveJoins.ServeInGoroutine(request, s.resolveJoins)
+	case servicepb.MethodSeal:
+		servicepb.Seal.ServeInGoroutine(request, s.sealGroups)
 	case servicepb.MethodEvict:
 		servicepb.Evict.ServeInGoroutine(request, s.evictUser)
 	default:
@@ -129,6 +133,8 @@ func (s *service) ObserveApplied(results []any) {
 
 // RunLeader implements shard.Service.
 func (s *service) RunLeader(ctx context.Context) {
+	s.leadershipStart.Store(new(time.Now()))
+	defer s.leadershipStart.Store(nil)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.runRetention(ctx) })
 	tasks.Go(func() { s.coordinators.runCleanup(ctx) })
@@ -194,6 +200,8 @@ func (c *call) dispatchRequest(request *korvelv1.Request) (*korvelv1.Response, e
 		return wrapCommitResponse(c.createGroup(body.CreateGroup))
 	case *korvelv1.Request_ProposeUpdate:
 		return wrapCommitResponse(c.submitUpdate(body.ProposeUpdate))
+	case *korvelv1.Request_DepositEscrow:
+		return &korvelv1.Response{}, c.depositEscrow(body.DepositEscrow)
 	case *korvelv1.Request_Leave:
 		return &korvelv1.Response{}, c.leaveGroup()
 	case *korvelv1.Request_CancelRejoin:

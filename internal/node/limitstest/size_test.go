@@ -46,7 +46,7 @@ func TestRequestSizes(t *testing.T) {
 	l := startLimitTest(t)
 	limits := map[protoreflect.Name]int{
 		"subscribe": 256 << 10, "send": 257 << 10, "revoke": 2 << 20, "upload_key_packages": 2 << 20,
-		"commit": 16 << 20, "inner_message": 16 << 20, "inner_commit": 25 << 20,
+		"commit": 16 << 20, "inner_message": 16 << 20, "inner_commit": 25 << 20, "deposit_escrow": 16 << 20,
 	}
 	for index := range bodyFields.Len() {
 		field, request := bodyFields.Get(index), &korvelv1.Request{}

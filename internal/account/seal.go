@@ -1,0 +1,89 @@
+package account
+
+import (
+	"cmp"
+	"slices"
+
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// Seals are confirmed shard by shard, so the account stores the shards that have yet to confirm
+// instead of a mark in each membership. See journal/seal.md.
+
+// BuildSealRequests returns the request for each group shard that must enforce the account's revocation
+// count. By I5 they cover every group that has, or can still get, a stale leaf.
+func BuildSealRequests(reader shard.Reader, user string, layout shard.Layout) map[shard.ID]*servicepb.SealRequest {
+	account, requests := GetAccount(reader, user), map[shard.ID]*servicepb.SealRequest{}
+	count, isListed := account.GetRevocationCount(), map[string]bool{}
+	addGroup := func(groupID []byte) {
+		id := servicepb.LocateGroup(layout, groupID)
+		if requests[id] == nil {
+			requests[id] = &servicepb.SealRequest{User: user, RevocationCount: count, DeviceKeys: account.ActiveKeys}
+		}
+		if !isListed[string(groupID)] {
+			isListed[string(groupID)], requests[id].GroupIds = true, append(requests[id].GroupIds, groupID)
+		}
+	}
+	for _, attempt := range ListIntents(reader, user, count) {
+		addGroup(attempt.GroupId)
+	}
+	visitMemberships(reader, user, func(membership *korvelv1.Membership) {
+		if isStale(membership, count) || membership.State == korvelv1.Membership_EVICTED {
+			addGroup(membership.GroupId)
+		}
+	})
+	return requests
+}
+
+// IsShardSealed reports whether the groups of one shard are known to enforce revocationCount.
+func IsShardSealed(account *accountpb.Account, revocationCount uint64, id shard.ID) bool {
+	return slices.ContainsFunc(account.GetSeals(), func(progress *accountpb.SealProgress) bool {
+		return progress.RevocationCount >= revocationCount && !listsShard(progress, uint32(id))
+	})
+}
+
+func listsShard(progress *accountpb.SealProgress, id uint32) bool {
+	return slices.ContainsFunc(progress.UnsealedShards, func(unsealed *accountpb.SealProgress_Shard) bool { return unsealed.Id == id })
+}
+
+// recordSeal merges progress, so that no group ever changes from sealed to unsealed.
+func (e *editor) recordSeal(progress *accountpb.SealProgress) {
+	index, found := slices.BinarySearchFunc(e.Seals, progress, func(a, b *accountpb.SealProgress) int {
+		return cmp.Compare(a.RevocationCount, b.RevocationCount)
+	})
+	if !found {
+		e.Seals = slices.Insert(e.Seals, index, progress.CloneVT())
+	}
+	merged := e.Seals[index]
+	merged.UnsealedShards = slices.DeleteFunc(merged.UnsealedShards, func(unsealed *accountpb.SealProgress_Shard) bool {
+		return !listsShard(progress, unsealed.Id)
+	})
+	if len(merged.UnsealedShards) == 0 {
+		e.Seals = e.Seals[index:]
+	}
+	e.markVisibleChange()
+}
+
+// settleSeal completes status, whose PendingCount is that of the stale leaves and open attempts.
+func (e *editor) settleSeal(status *korvelv1.RevocationStatus) {
+	if status.Sealed {
+		return
+	}
+	// A group that has evicted the user holds no leaf, but may still encrypt to the revoked device's key.
+	unsealedCount := status.PendingCount + e.EvictedGroupCount
+	for _, progress := range e.Seals {
+		if progress.RevocationCount < status.RevocationCount {
+			continue
+		}
+		var groupCount uint32
+		for _, unsealed := range progress.UnsealedShards {
+			groupCount += unsealed.GroupCount
+		}
+		unsealedCount = min(unsealedCount, groupCount)
+	}
+	status.Sealed, status.UnsealedCount = unsealedCount == 0, unsealedCount
+	status.PendingCount += min(unsealedCount, e.EvictedGroupCount)
+}

@@ -1,0 +1,70 @@
+package group
+
+import (
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// A shard stores one minimum revocation count for each user, which never falls. A group is sealed
+// while one of its leaves is below its user's minimum (P8). Only a commit that replaces or removes
+// the leaf ends that, and such a commit also closes all earlier epochs to messages (I4). So a message
+// that a seal has refused is never accepted later. See journal/seal.md.
+
+// IsSealed reports whether the group whose row is given accepts no message until its next commit.
+func IsSealed(row *grouppb.Group) bool {
+	return row.GetStaleLeafCount() > 0 || row.GetFirstMessageEpoch() > row.GetEpoch()
+}
+
+// GetMinimum returns nil if the shard knows no revocation of user.
+func (v *View) GetMinimum(user string) *grouppb.Minimum {
+	return getRow[grouppb.Minimum](v, buildMinimumKey(user))
+}
+
+// ListStaleUsers returns the users whose leaves seal a group.
+func (v *View) ListStaleUsers(id ID) (users []string) {
+	prefix := staleLeafTable.buildPrefix(id)
+	v.scanPrefix(prefix, func(key, _ []byte) { users = append(users, string(key[len(prefix):])) })
+	return users
+}
+
+// HasStaleLeaf reports whether the leaf of user seals the group whose row is given.
+func (v *View) HasStaleLeaf(id ID, row *grouppb.Group, user string) (found bool) {
+	if row.GetStaleLeafCount() > 0 {
+		_, found = v.reader.Get(staleLeafTable.buildNameKey(id, user))
+	}
+	return found
+}
+
+// applySeal is idempotent, and the result does not depend on the order of one user's seals. It skips
+// a group in which the user has no row yet, because changeMember consults the minimum too.
+func (t *transaction) applySeal(command *servicepb.SealRequest) {
+	minimum := t.GetMinimum(command.User)
+	// While the revocation count stays, an account only gains devices.
+	if minimum == nil || minimum.RevocationCount < command.RevocationCount ||
+		minimum.RevocationCount == command.RevocationCount && len(minimum.DeviceKeys) < len(command.DeviceKeys) {
+		minimum = &grouppb.Minimum{RevocationCount: command.RevocationCount, DeviceKeys: command.DeviceKeys}
+		t.saveRow(buildMinimumKey(command.User), minimum)
+	}
+	for _, groupID := range command.GroupIds {
+		id, _ := ParseID(groupID) // The leader has checked the length.
+		if member, group := t.GetMember(id, command.User), t.loadGroup(id); member != nil && group != nil {
+			t.enforceMinimum(group, command.User, member, minimum)
+			t.saveGroup(group)
+		}
+	}
+}
+
+// enforceMinimum updates what depends on both member and minimum, which may be nil. The caller saves group.
+func (t *transaction) enforceMinimum(group *groupState, user string, member *grouppb.Member, minimum *grouppb.Minimum) {
+	isStale := member.State == korvelv1.Membership_MEMBER && member.RevocationCount < minimum.GetRevocationCount()
+	switch wasStale := t.HasStaleLeaf(group.id, &group.Group, user); {
+	case isStale && !wasStale:
+		t.store.Set(staleLeafTable.buildNameKey(group.id, user), nil)
+		group.StaleLeafCount++
+	case wasStale && !isStale:
+		t.store.Delete(staleLeafTable.buildNameKey(group.id, user))
+		group.StaleLeafCount--
+	}
+	t.updateEscrowUser(group, user, member, minimum)
+}
