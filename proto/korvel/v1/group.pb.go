@@ -129,7 +129,7 @@ func (x GetJoinResponse_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetJoinResponse_Kind.Descriptor instead.
 func (GetJoinResponse_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{23, 0}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // Record is one entry of a group's log. Sequences are consecutive from the creation, except before a
@@ -293,9 +293,11 @@ type GroupUpdate struct {
 	HeadSequence uint64                 `protobuf:"varint,2,opt,name=head_sequence,json=headSequence,proto3" json:"head_sequence,omitempty"`
 	Records      []*Record              `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	// The sessions of this connection that the update is for.
-	SessionIds    []uint32 `protobuf:"varint,4,rep,packed,name=session_ids,json=sessionIds,proto3" json:"session_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SessionIds []uint32 `protobuf:"varint,4,rep,packed,name=session_ids,json=sessionIds,proto3" json:"session_ids,omitempty"`
+	// Sent to a single device, which may ignore it.
+	CommitInvitation *CommitInvitation `protobuf:"bytes,10,opt,name=commit_invitation,json=commitInvitation,proto3" json:"commit_invitation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GroupUpdate) Reset() {
@@ -356,6 +358,68 @@ func (x *GroupUpdate) GetSessionIds() []uint32 {
 	return nil
 }
 
+func (x *GroupUpdate) GetCommitInvitation() *CommitInvitation {
+	if x != nil {
+		return x.CommitInvitation
+	}
+	return nil
+}
+
+// CommitInvitation asks a member for one commit with a path in epoch, which sets CommitRequest.invited.
+type CommitInvitation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The Update proposals of delegated refreshes, which the commit must cover. Without any, the commit
+	// serves to fill blank nodes of the tree.
+	Proposals     []*Record `protobuf:"bytes,2,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitInvitation) Reset() {
+	*x = CommitInvitation{}
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitInvitation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitInvitation) ProtoMessage() {}
+
+func (x *CommitInvitation) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitInvitation.ProtoReflect.Descriptor instead.
+func (*CommitInvitation) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CommitInvitation) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CommitInvitation) GetProposals() []*Record {
+	if x != nil {
+		return x.Proposals
+	}
+	return nil
+}
+
 type GroupCursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GroupId       []byte                 `protobuf:"bytes,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -366,7 +430,7 @@ type GroupCursor struct {
 
 func (x *GroupCursor) Reset() {
 	*x = GroupCursor{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +442,7 @@ func (x *GroupCursor) String() string {
 func (*GroupCursor) ProtoMessage() {}
 
 func (x *GroupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +455,7 @@ func (x *GroupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCursor.ProtoReflect.Descriptor instead.
 func (*GroupCursor) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{3}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupCursor) GetGroupId() []byte {
@@ -422,7 +486,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +498,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +511,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{4}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupSummary) GetSeed() uint64 {
@@ -484,7 +548,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +560,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +573,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{5}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubscribeRequest) GetGroups() []*GroupCursor {
@@ -554,7 +618,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +630,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +643,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{6}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubscribeResponse) GetChangedBuckets() []uint32 {
@@ -608,7 +672,7 @@ type CreateGroupRequest struct {
 
 func (x *CreateGroupRequest) Reset() {
 	*x = CreateGroupRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +684,7 @@ func (x *CreateGroupRequest) String() string {
 func (*CreateGroupRequest) ProtoMessage() {}
 
 func (x *CreateGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +697,7 @@ func (x *CreateGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGroupRequest.ProtoReflect.Descriptor instead.
 func (*CreateGroupRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{7}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateGroupRequest) GetGroupInfo() []byte {
@@ -662,14 +726,18 @@ type CommitRequest struct {
 	// The sender's log cursor. A conflict returns the records after it.
 	AfterSequence uint64 `protobuf:"varint,5,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	// The commit only updates the sender's leaf, so the sender would also submit an Update proposal.
-	CanPropose    bool `protobuf:"varint,6,opt,name=can_propose,json=canPropose,proto3" json:"can_propose,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CanPropose bool `protobuf:"varint,6,opt,name=can_propose,json=canPropose,proto3" json:"can_propose,omitempty"`
+	// The commit answers a CommitInvitation and will not be repeated, so a conflict has no records and no turn.
+	Invited bool `protobuf:"varint,10,opt,name=invited,proto3" json:"invited,omitempty"`
+	// Empty, or the membership tag of each held proposal that commit covers, in the commit's order.
+	MembershipTags [][]byte `protobuf:"bytes,11,rep,name=membership_tags,json=membershipTags,proto3" json:"membership_tags,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +749,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +762,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{8}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitRequest) GetCommit() []byte {
@@ -739,19 +807,36 @@ func (x *CommitRequest) GetCanPropose() bool {
 	return false
 }
 
+func (x *CommitRequest) GetInvited() bool {
+	if x != nil {
+		return x.Invited
+	}
+	return false
+}
+
+func (x *CommitRequest) GetMembershipTags() [][]byte {
+	if x != nil {
+		return x.MembershipTags
+	}
+	return nil
+}
+
 // ProposeUpdateRequest hands the service an Update proposal to hold. The reply, a
 // CommitResponse with a conflict, comes when the epoch ends or the sender gets the reservation.
 type ProposeUpdateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Proposal      []byte                 `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	AfterSequence uint64                 `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	// The proposal is a refresh, and the service should invite a connected member to commit it. The reply has
+	// a sequence once a commit in the log has refreshed the leaf. The proposal may lack its membership tag.
+	Delegate      bool `protobuf:"varint,10,opt,name=delegate,proto3" json:"delegate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProposeUpdateRequest) Reset() {
 	*x = ProposeUpdateRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +848,7 @@ func (x *ProposeUpdateRequest) String() string {
 func (*ProposeUpdateRequest) ProtoMessage() {}
 
 func (x *ProposeUpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +861,7 @@ func (x *ProposeUpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeUpdateRequest.ProtoReflect.Descriptor instead.
 func (*ProposeUpdateRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{9}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProposeUpdateRequest) GetProposal() []byte {
@@ -793,6 +878,13 @@ func (x *ProposeUpdateRequest) GetAfterSequence() uint64 {
 	return 0
 }
 
+func (x *ProposeUpdateRequest) GetDelegate() bool {
+	if x != nil {
+		return x.Delegate
+	}
+	return false
+}
+
 type CommitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sequence of the accepted commit. Zero with a conflict.
@@ -804,7 +896,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +908,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +921,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{10}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitResponse) GetSequence() uint64 {
@@ -861,13 +953,17 @@ type Conflict struct {
 	// Another user holds the reservation: submit an Update proposal for epoch.
 	SubmitProposal bool   `protobuf:"varint,6,opt,name=submit_proposal,json=submitProposal,proto3" json:"submit_proposal,omitempty"`
 	RetryAfterMs   uint32 `protobuf:"varint,7,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a delegating sender whose backlog is retained, these replace records: the GroupContext of epoch,
+	// over which it can sign its next proposal, and the encryption key of its leaf in epoch.
+	GroupContext  []byte `protobuf:"bytes,10,opt,name=group_context,json=groupContext,proto3" json:"group_context,omitempty"`
+	LeafKey       []byte `protobuf:"bytes,11,opt,name=leaf_key,json=leafKey,proto3" json:"leaf_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +975,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +988,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{11}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Conflict) GetEpoch() uint64 {
@@ -944,6 +1040,20 @@ func (x *Conflict) GetRetryAfterMs() uint32 {
 	return 0
 }
 
+func (x *Conflict) GetGroupContext() []byte {
+	if x != nil {
+		return x.GroupContext
+	}
+	return nil
+}
+
+func (x *Conflict) GetLeafKey() []byte {
+	if x != nil {
+		return x.LeafKey
+	}
+	return nil
+}
+
 // SendRequest submits a PrivateMessage. An identical retry of an accepted message returns the
 // original sequence, whatever the group's epoch is by then.
 type SendRequest struct {
@@ -961,7 +1071,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1083,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1096,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{12}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SendRequest) GetMessage() []byte {
@@ -1026,7 +1136,7 @@ type SendResponse struct {
 
 func (x *SendResponse) Reset() {
 	*x = SendResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1148,7 @@ func (x *SendResponse) String() string {
 func (*SendResponse) ProtoMessage() {}
 
 func (x *SendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1161,7 @@ func (x *SendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendResponse.ProtoReflect.Descriptor instead.
 func (*SendResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{13}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SendResponse) GetSequence() uint64 {
@@ -1072,7 +1182,7 @@ type AwaitUnsealRequest struct {
 
 func (x *AwaitUnsealRequest) Reset() {
 	*x = AwaitUnsealRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1194,7 @@ func (x *AwaitUnsealRequest) String() string {
 func (*AwaitUnsealRequest) ProtoMessage() {}
 
 func (x *AwaitUnsealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1207,7 @@ func (x *AwaitUnsealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitUnsealRequest.ProtoReflect.Descriptor instead.
 func (*AwaitUnsealRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{14}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AwaitUnsealRequest) GetAfterSequence() uint64 {
@@ -1121,7 +1231,7 @@ type AwaitUnsealResponse struct {
 
 func (x *AwaitUnsealResponse) Reset() {
 	*x = AwaitUnsealResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1243,7 @@ func (x *AwaitUnsealResponse) String() string {
 func (*AwaitUnsealResponse) ProtoMessage() {}
 
 func (x *AwaitUnsealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1256,7 @@ func (x *AwaitUnsealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitUnsealResponse.ProtoReflect.Descriptor instead.
 func (*AwaitUnsealResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{15}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AwaitUnsealResponse) GetMissed() *FetchResponse {
@@ -1181,7 +1291,7 @@ type EscrowRecipients struct {
 
 func (x *EscrowRecipients) Reset() {
 	*x = EscrowRecipients{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1303,7 @@ func (x *EscrowRecipients) String() string {
 func (*EscrowRecipients) ProtoMessage() {}
 
 func (x *EscrowRecipients) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1316,7 @@ func (x *EscrowRecipients) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EscrowRecipients.ProtoReflect.Descriptor instead.
 func (*EscrowRecipients) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{16}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EscrowRecipients) GetVersion() uint64 {
@@ -1239,7 +1349,7 @@ type DepositEscrowRequest struct {
 
 func (x *DepositEscrowRequest) Reset() {
 	*x = DepositEscrowRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1361,7 @@ func (x *DepositEscrowRequest) String() string {
 func (*DepositEscrowRequest) ProtoMessage() {}
 
 func (x *DepositEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1374,7 @@ func (x *DepositEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositEscrowRequest.ProtoReflect.Descriptor instead.
 func (*DepositEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{17}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DepositEscrowRequest) GetEpoch() uint64 {
@@ -1305,7 +1415,7 @@ type GetEscrowRequest struct {
 
 func (x *GetEscrowRequest) Reset() {
 	*x = GetEscrowRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1427,7 @@ func (x *GetEscrowRequest) String() string {
 func (*GetEscrowRequest) ProtoMessage() {}
 
 func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1440,7 @@ func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{18}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetEscrowRequest) GetEpoch() uint64 {
@@ -1350,7 +1460,7 @@ type GetEscrowResponse struct {
 
 func (x *GetEscrowResponse) Reset() {
 	*x = GetEscrowResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1472,7 @@ func (x *GetEscrowResponse) String() string {
 func (*GetEscrowResponse) ProtoMessage() {}
 
 func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1485,7 @@ func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
 func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetEscrowResponse) GetMessageKeys() []byte {
@@ -1408,7 +1518,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1530,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1543,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FetchRequest) GetAfterSequence() uint64 {
@@ -1478,7 +1588,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1600,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1613,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FetchResponse) GetRecords() []*Record {
@@ -1547,7 +1657,7 @@ type GetJoinRequest struct {
 
 func (x *GetJoinRequest) Reset() {
 	*x = GetJoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1669,7 @@ func (x *GetJoinRequest) String() string {
 func (*GetJoinRequest) ProtoMessage() {}
 
 func (x *GetJoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1682,7 @@ func (x *GetJoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJoinRequest.ProtoReflect.Descriptor instead.
 func (*GetJoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetJoinRequest) GetOmitTree() bool {
@@ -1616,7 +1726,7 @@ type GetJoinResponse struct {
 
 func (x *GetJoinResponse) Reset() {
 	*x = GetJoinResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1738,7 @@ func (x *GetJoinResponse) String() string {
 func (*GetJoinResponse) ProtoMessage() {}
 
 func (x *GetJoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1751,7 @@ func (x *GetJoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJoinResponse.ProtoReflect.Descriptor instead.
 func (*GetJoinResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{23}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetJoinResponse) GetKind() GetJoinResponse_Kind {
@@ -1730,7 +1840,7 @@ type GetTreeRequest struct {
 
 func (x *GetTreeRequest) Reset() {
 	*x = GetTreeRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1852,7 @@ func (x *GetTreeRequest) String() string {
 func (*GetTreeRequest) ProtoMessage() {}
 
 func (x *GetTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1865,7 @@ func (x *GetTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTreeRequest.ProtoReflect.Descriptor instead.
 func (*GetTreeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{24}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetTreeRequest) GetEpoch() uint64 {
@@ -1775,7 +1885,7 @@ type GetTreeResponse struct {
 
 func (x *GetTreeResponse) Reset() {
 	*x = GetTreeResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1897,7 @@ func (x *GetTreeResponse) String() string {
 func (*GetTreeResponse) ProtoMessage() {}
 
 func (x *GetTreeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1910,7 @@ func (x *GetTreeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTreeResponse.ProtoReflect.Descriptor instead.
 func (*GetTreeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{25}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetTreeResponse) GetTree() []byte {
@@ -1832,7 +1942,7 @@ type GetGroupInfoRequest struct {
 
 func (x *GetGroupInfoRequest) Reset() {
 	*x = GetGroupInfoRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1954,7 @@ func (x *GetGroupInfoRequest) String() string {
 func (*GetGroupInfoRequest) ProtoMessage() {}
 
 func (x *GetGroupInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1967,7 @@ func (x *GetGroupInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupInfoRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{26}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetGroupInfoRequest) GetPruned() bool {
@@ -1894,7 +2004,7 @@ type GetGroupInfoResponse struct {
 
 func (x *GetGroupInfoResponse) Reset() {
 	*x = GetGroupInfoResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2016,7 @@ func (x *GetGroupInfoResponse) String() string {
 func (*GetGroupInfoResponse) ProtoMessage() {}
 
 func (x *GetGroupInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2029,7 @@ func (x *GetGroupInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetGroupInfoResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{27}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetGroupInfoResponse) GetGroupInfo() []byte {
@@ -1975,7 +2085,7 @@ type LeaseRepairRequest struct {
 
 func (x *LeaseRepairRequest) Reset() {
 	*x = LeaseRepairRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2097,7 @@ func (x *LeaseRepairRequest) String() string {
 func (*LeaseRepairRequest) ProtoMessage() {}
 
 func (x *LeaseRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2110,7 @@ func (x *LeaseRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRepairRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRepairRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{28}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LeaseRepairRequest) GetAfterSequence() uint64 {
@@ -2045,7 +2155,7 @@ type LeaseRepairResponse struct {
 
 func (x *LeaseRepairResponse) Reset() {
 	*x = LeaseRepairResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2167,7 @@ func (x *LeaseRepairResponse) String() string {
 func (*LeaseRepairResponse) ProtoMessage() {}
 
 func (x *LeaseRepairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2180,7 @@ func (x *LeaseRepairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRepairResponse.ProtoReflect.Descriptor instead.
 func (*LeaseRepairResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{29}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LeaseRepairResponse) GetGranted() bool {
@@ -2110,7 +2220,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2232,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2245,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{30}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{31}
 }
 
 // CancelRejoinRequest removes an evicted user, who has no leaf for a commit to remove.
@@ -2148,7 +2258,7 @@ type CancelRejoinRequest struct {
 
 func (x *CancelRejoinRequest) Reset() {
 	*x = CancelRejoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[31]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2270,7 @@ func (x *CancelRejoinRequest) String() string {
 func (*CancelRejoinRequest) ProtoMessage() {}
 
 func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[31]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2283,7 @@ func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRejoinRequest.ProtoReflect.Descriptor instead.
 func (*CancelRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{31}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CancelRejoinRequest) GetUser() string {
@@ -2206,13 +2316,18 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\aRESTORE\x10\x05\"d\n" +
 	"\aRestore\x12+\n" +
 	"\x11previous_sequence\x18\x01 \x01(\x04R\x10previousSequence\x12,\n" +
-	"\x12has_removed_leaves\x18\x02 \x01(\bR\x10hasRemovedLeaves\"\x9b\x01\n" +
+	"\x12has_removed_leaves\x18\x02 \x01(\bR\x10hasRemovedLeaves\"\xe5\x01\n" +
 	"\vGroupUpdate\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12#\n" +
 	"\rhead_sequence\x18\x02 \x01(\x04R\fheadSequence\x12+\n" +
 	"\arecords\x18\x03 \x03(\v2\x11.korvel.v1.RecordR\arecords\x12\x1f\n" +
 	"\vsession_ids\x18\x04 \x03(\rR\n" +
-	"sessionIds\"D\n" +
+	"sessionIds\x12H\n" +
+	"\x11commit_invitation\x18\n" +
+	" \x01(\v2\x1b.korvel.v1.CommitInvitationR\x10commitInvitation\"Y\n" +
+	"\x10CommitInvitation\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
+	"\tproposals\x18\x02 \x03(\v2\x11.korvel.v1.RecordR\tproposals\"D\n" +
 	"\vGroupCursor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"<\n" +
@@ -2230,7 +2345,7 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x12CreateGroupRequest\x12\x1d\n" +
 	"\n" +
 	"group_info\x18\x01 \x01(\fR\tgroupInfo\x12\x12\n" +
-	"\x04tree\x18\x02 \x01(\fR\x04tree\"\xd6\x01\n" +
+	"\x04tree\x18\x02 \x01(\fR\x04tree\"\x99\x02\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1d\n" +
 	"\n" +
@@ -2239,13 +2354,18 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\awelcome\x18\x04 \x01(\fR\awelcome\x12%\n" +
 	"\x0eafter_sequence\x18\x05 \x01(\x04R\rafterSequence\x12\x1f\n" +
 	"\vcan_propose\x18\x06 \x01(\bR\n" +
-	"canPropose\"Y\n" +
+	"canPropose\x12\x18\n" +
+	"\ainvited\x18\n" +
+	" \x01(\bR\ainvited\x12'\n" +
+	"\x0fmembership_tags\x18\v \x03(\fR\x0emembershipTags\"u\n" +
 	"\x14ProposeUpdateRequest\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposal\x12%\n" +
-	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"]\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12\x1a\n" +
+	"\bdelegate\x18\n" +
+	" \x01(\bR\bdelegate\"]\n" +
 	"\x0eCommitResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
-	"\bconflict\x18\x02 \x01(\v2\x13.korvel.v1.ConflictR\bconflict\"\x93\x02\n" +
+	"\bconflict\x18\x02 \x01(\v2\x13.korvel.v1.ConflictR\bconflict\"\xd3\x02\n" +
 	"\bConflict\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rhead_sequence\x18\x02 \x01(\x04R\fheadSequence\x12+\n" +
@@ -2254,7 +2374,10 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"reservedMs\x12/\n" +
 	"\tproposals\x18\x05 \x03(\v2\x11.korvel.v1.RecordR\tproposals\x12'\n" +
 	"\x0fsubmit_proposal\x18\x06 \x01(\bR\x0esubmitProposal\x12$\n" +
-	"\x0eretry_after_ms\x18\a \x01(\rR\fretryAfterMs\"\x98\x01\n" +
+	"\x0eretry_after_ms\x18\a \x01(\rR\fretryAfterMs\x12#\n" +
+	"\rgroup_context\x18\n" +
+	" \x01(\fR\fgroupContext\x12\x19\n" +
+	"\bleaf_key\x18\v \x01(\fR\aleafKey\"\x98\x01\n" +
 	"\vSendRequest\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\fR\fgenerationId\x12%\n" +
@@ -2364,60 +2487,63 @@ func file_proto_korvel_v1_group_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_group_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(Record_Kind)(0),             // 0: korvel.v1.Record.Kind
 	(GetJoinResponse_Kind)(0),    // 1: korvel.v1.GetJoinResponse.Kind
 	(*Record)(nil),               // 2: korvel.v1.Record
 	(*Restore)(nil),              // 3: korvel.v1.Restore
 	(*GroupUpdate)(nil),          // 4: korvel.v1.GroupUpdate
-	(*GroupCursor)(nil),          // 5: korvel.v1.GroupCursor
-	(*GroupSummary)(nil),         // 6: korvel.v1.GroupSummary
-	(*SubscribeRequest)(nil),     // 7: korvel.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),    // 8: korvel.v1.SubscribeResponse
-	(*CreateGroupRequest)(nil),   // 9: korvel.v1.CreateGroupRequest
-	(*CommitRequest)(nil),        // 10: korvel.v1.CommitRequest
-	(*ProposeUpdateRequest)(nil), // 11: korvel.v1.ProposeUpdateRequest
-	(*CommitResponse)(nil),       // 12: korvel.v1.CommitResponse
-	(*Conflict)(nil),             // 13: korvel.v1.Conflict
-	(*SendRequest)(nil),          // 14: korvel.v1.SendRequest
-	(*SendResponse)(nil),         // 15: korvel.v1.SendResponse
-	(*AwaitUnsealRequest)(nil),   // 16: korvel.v1.AwaitUnsealRequest
-	(*AwaitUnsealResponse)(nil),  // 17: korvel.v1.AwaitUnsealResponse
-	(*EscrowRecipients)(nil),     // 18: korvel.v1.EscrowRecipients
-	(*DepositEscrowRequest)(nil), // 19: korvel.v1.DepositEscrowRequest
-	(*GetEscrowRequest)(nil),     // 20: korvel.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),    // 21: korvel.v1.GetEscrowResponse
-	(*FetchRequest)(nil),         // 22: korvel.v1.FetchRequest
-	(*FetchResponse)(nil),        // 23: korvel.v1.FetchResponse
-	(*GetJoinRequest)(nil),       // 24: korvel.v1.GetJoinRequest
-	(*GetJoinResponse)(nil),      // 25: korvel.v1.GetJoinResponse
-	(*GetTreeRequest)(nil),       // 26: korvel.v1.GetTreeRequest
-	(*GetTreeResponse)(nil),      // 27: korvel.v1.GetTreeResponse
-	(*GetGroupInfoRequest)(nil),  // 28: korvel.v1.GetGroupInfoRequest
-	(*GetGroupInfoResponse)(nil), // 29: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairRequest)(nil),   // 30: korvel.v1.LeaseRepairRequest
-	(*LeaseRepairResponse)(nil),  // 31: korvel.v1.LeaseRepairResponse
-	(*LeaveRequest)(nil),         // 32: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),  // 33: korvel.v1.CancelRejoinRequest
+	(*CommitInvitation)(nil),     // 5: korvel.v1.CommitInvitation
+	(*GroupCursor)(nil),          // 6: korvel.v1.GroupCursor
+	(*GroupSummary)(nil),         // 7: korvel.v1.GroupSummary
+	(*SubscribeRequest)(nil),     // 8: korvel.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),    // 9: korvel.v1.SubscribeResponse
+	(*CreateGroupRequest)(nil),   // 10: korvel.v1.CreateGroupRequest
+	(*CommitRequest)(nil),        // 11: korvel.v1.CommitRequest
+	(*ProposeUpdateRequest)(nil), // 12: korvel.v1.ProposeUpdateRequest
+	(*CommitResponse)(nil),       // 13: korvel.v1.CommitResponse
+	(*Conflict)(nil),             // 14: korvel.v1.Conflict
+	(*SendRequest)(nil),          // 15: korvel.v1.SendRequest
+	(*SendResponse)(nil),         // 16: korvel.v1.SendResponse
+	(*AwaitUnsealRequest)(nil),   // 17: korvel.v1.AwaitUnsealRequest
+	(*AwaitUnsealResponse)(nil),  // 18: korvel.v1.AwaitUnsealResponse
+	(*EscrowRecipients)(nil),     // 19: korvel.v1.EscrowRecipients
+	(*DepositEscrowRequest)(nil), // 20: korvel.v1.DepositEscrowRequest
+	(*GetEscrowRequest)(nil),     // 21: korvel.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),    // 22: korvel.v1.GetEscrowResponse
+	(*FetchRequest)(nil),         // 23: korvel.v1.FetchRequest
+	(*FetchResponse)(nil),        // 24: korvel.v1.FetchResponse
+	(*GetJoinRequest)(nil),       // 25: korvel.v1.GetJoinRequest
+	(*GetJoinResponse)(nil),      // 26: korvel.v1.GetJoinResponse
+	(*GetTreeRequest)(nil),       // 27: korvel.v1.GetTreeRequest
+	(*GetTreeResponse)(nil),      // 28: korvel.v1.GetTreeResponse
+	(*GetGroupInfoRequest)(nil),  // 29: korvel.v1.GetGroupInfoRequest
+	(*GetGroupInfoResponse)(nil), // 30: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairRequest)(nil),   // 31: korvel.v1.LeaseRepairRequest
+	(*LeaseRepairResponse)(nil),  // 32: korvel.v1.LeaseRepairResponse
+	(*LeaveRequest)(nil),         // 33: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),  // 34: korvel.v1.CancelRejoinRequest
 }
 var file_proto_korvel_v1_group_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Record.kind:type_name -> korvel.v1.Record.Kind
 	2,  // 1: korvel.v1.GroupUpdate.records:type_name -> korvel.v1.Record
-	5,  // 2: korvel.v1.SubscribeRequest.groups:type_name -> korvel.v1.GroupCursor
-	6,  // 3: korvel.v1.SubscribeRequest.summary:type_name -> korvel.v1.GroupSummary
-	5,  // 4: korvel.v1.SubscribeResponse.heads:type_name -> korvel.v1.GroupCursor
-	13, // 5: korvel.v1.CommitResponse.conflict:type_name -> korvel.v1.Conflict
-	2,  // 6: korvel.v1.Conflict.records:type_name -> korvel.v1.Record
-	2,  // 7: korvel.v1.Conflict.proposals:type_name -> korvel.v1.Record
-	23, // 8: korvel.v1.AwaitUnsealResponse.missed:type_name -> korvel.v1.FetchResponse
-	2,  // 9: korvel.v1.FetchResponse.records:type_name -> korvel.v1.Record
-	1,  // 10: korvel.v1.GetJoinResponse.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 2: korvel.v1.GroupUpdate.commit_invitation:type_name -> korvel.v1.CommitInvitation
+	2,  // 3: korvel.v1.CommitInvitation.proposals:type_name -> korvel.v1.Record
+	6,  // 4: korvel.v1.SubscribeRequest.groups:type_name -> korvel.v1.GroupCursor
+	7,  // 5: korvel.v1.SubscribeRequest.summary:type_name -> korvel.v1.GroupSummary
+	6,  // 6: korvel.v1.SubscribeResponse.heads:type_name -> korvel.v1.GroupCursor
+	14, // 7: korvel.v1.CommitResponse.conflict:type_name -> korvel.v1.Conflict
+	2,  // 8: korvel.v1.Conflict.records:type_name -> korvel.v1.Record
+	2,  // 9: korvel.v1.Conflict.proposals:type_name -> korvel.v1.Record
+	24, // 10: korvel.v1.AwaitUnsealResponse.missed:type_name -> korvel.v1.FetchResponse
+	2,  // 11: korvel.v1.FetchResponse.records:type_name -> korvel.v1.Record
+	1,  // 12: korvel.v1.GetJoinResponse.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_group_proto_init() }
@@ -2431,7 +2557,7 @@ func file_proto_korvel_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_group_proto_rawDesc), len(file_proto_korvel_v1_group_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
