@@ -15,7 +15,6 @@ type GapCause string
 // The causes of a gap. docs/checking.md defines them.
 const (
 	GapNotMember       GapCause = "not_member"
-	GapBeforeJoin      GapCause = "encrypted_before_join"
 	GapMalformedCommit GapCause = "malformed_commit"
 	GapHijackedLeaf    GapCause = "hijacked_leaf"
 	GapExpiredJoin     GapCause = "expired_join"
@@ -30,11 +29,10 @@ type lockout struct {
 	user  uint32
 }
 
-// accessChange determines which messages after sequence a user can read. It is a join, from whose
-// firstEpoch on the user has keys, unless cause is set.
+// accessChange determines which messages after sequence a user can read. It is a join unless cause is set.
 type accessChange struct {
-	sequence, firstEpoch uint64
-	cause                GapCause
+	sequence uint64
+	cause    GapCause
 }
 
 // listAccessChanges returns the joins, removals and lockouts of user in g, in log order.
@@ -46,12 +44,9 @@ func (c *checker) listAccessChanges(g *group, user uint32) []accessChange {
 	for _, sequence := range g.commitSequences {
 		record := g.getRecord(sequence)
 		for ; len(leaves) > 0 && leaves[0].Sequence == sequence; leaves = leaves[1:] {
-			change := accessChange{sequence: sequence, firstEpoch: record.Epoch + 1}
-			if previous := changes[len(changes)-1]; leaves[0].Removed {
+			change := accessChange{sequence: sequence}
+			if leaves[0].Removed {
 				change.cause = GapNotMember
-			} else if previous.cause == "" {
-				// A device that follows the log keeps its keys through a sibling's resync.
-				change.firstEpoch = previous.firstEpoch
 			}
 			changes = append(changes, change)
 		}
@@ -63,8 +58,8 @@ func (c *checker) listAccessChanges(g *group, user uint32) []accessChange {
 	return changes
 }
 
-// findGapCause returns why a user with changes cannot read the message of epoch at sequence.
-func findGapCause(changes []accessChange, sequence, epoch uint64) GapCause {
+// findGapCause returns why a user with changes cannot read the message at sequence.
+func findGapCause(changes []accessChange, sequence uint64) GapCause {
 	laterJoinCount := 0
 	for _, change := range slices.Backward(changes) {
 		switch {
@@ -74,8 +69,6 @@ func findGapCause(changes []accessChange, sequence, epoch uint64) GapCause {
 			}
 		case change.cause != "":
 			return change.cause
-		case epoch < change.firstEpoch:
-			return GapBeforeJoin
 		case laterJoinCount >= retainedJoinCount:
 			return GapExpiredJoin
 		default:
@@ -110,7 +103,7 @@ func (c *checker) checkGaps(stream *history.Stream) {
 	for _, gap := range stream.Gaps {
 		var readable []uint64
 		for _, sequence := range g.listMessages(gap.First, gap.Last) {
-			cause := findGapCause(changes, sequence, g.getRecord(sequence).Epoch)
+			cause := findGapCause(changes, sequence)
 			if cause == GapUnexplained && c.resyncedCopies[stream.Device] && c.hasNewLeaf(g, user, gap.First-1, sequence) {
 				cause = GapCopiedStore
 			}

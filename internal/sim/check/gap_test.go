@@ -52,11 +52,11 @@ func TestGapNeedsACause(t *testing.T) {
 		"create message":                                   {GapUnexplained: 1},
 		"join commit late_message":                         {GapUnexplained: 1},
 		"message join message remove message":              {GapNotMember: 2, GapUnexplained: 1},
-		"join late_message message":                        {GapBeforeJoin: 1, GapUnexplained: 1},
+		"join late_message message":                        {GapUnexplained: 2},
 		"join join late_message":                           {GapUnexplained: 1},
 		"join message malformed message":                   {GapMalformedCommit: 1, GapUnexplained: 1},
 		"join malformed other_join message":                {GapMalformedCommit: 1},
-		"join malformed join late_message message":         {GapBeforeJoin: 1, GapUnexplained: 1},
+		"join malformed join late_message message":         {GapUnexplained: 2},
 		"malformed message join message":                   {GapNotMember: 1, GapUnexplained: 1},
 		"join hijack message join message":                 {GapHijackedLeaf: 1, GapUnexplained: 1},
 		"join other_hijack message":                        {GapUnexplained: 1},
@@ -64,7 +64,7 @@ func TestGapNeedsACause(t *testing.T) {
 		"join message" + strings.Repeat(" remove join", 7): {GapExpiredJoin: 1},
 	} {
 		result := checkHistory(t, buildGapHistory(script))
-		if !maps.Equal(result.GapCounts, expected) || result.ViolationCounts["P7"] != expected[GapUnexplained] {
+		if !maps.Equal(result.GapCounts, expected) || result.ViolationCounts["P7"] != min(expected[GapUnexplained], 1) {
 			t.Errorf("%s: gaps = %v with %d violations of P7, expected %v", script, result.GapCounts, result.ViolationCounts["P7"], expected)
 		}
 	}

@@ -53,14 +53,12 @@ func containsSequence(spans []*history.Span, sequence uint64) bool {
 	return slices.ContainsFunc(spans, func(span *history.Span) bool { return span.First <= sequence && sequence <= span.Last })
 }
 
-// checkCompleteness checks that each message of an epoch in which the user was a member was
+// checkCompleteness checks that each message at a log position where the user was a member was
 // delivered or reported as a gap.
 func (c *checker) checkCompleteness(device *history.Device, g *group, stream *history.Stream) {
 	for _, membership := range g.listMemberships(device.User) {
-		joinRecord := g.getRecord(membership.First)
 		for _, sequence := range g.listMessages(membership.First, membership.Last) {
-			predatesJoin := membership.First > 1 && g.getRecord(sequence).Epoch <= joinRecord.GetEpoch()
-			if !predatesJoin && !containsSequence(stream.GetRuns(), sequence) && !containsSequence(stream.GetGaps(), sequence) {
+			if !containsSequence(stream.GetRuns(), sequence) && !containsSequence(stream.GetGaps(), sequence) {
 				c.addViolation("P7", "group %d: device %d got neither the message at sequence %d nor a gap (member from %d to %d)",
 					g.Group, device.Index, sequence, membership.First, membership.Last)
 				return
