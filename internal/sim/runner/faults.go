@@ -91,7 +91,7 @@ func (i *injector) runFault(ctx context.Context, index int, fault workload.Fault
 		return
 	}
 	record := &history.Fault{Kind: fault.Kind, Target: fault.Target}
-	if fault.Target == workload.TargetHotGroupQuorum {
+	if fault.Target == workload.TargetHotGroupQuorum && fault.Kind != workload.FaultLimitBandwidth {
 		record.GroupsWithoutQuorum = []uint64{0}
 	}
 	i.reportError(name, i.injectFault(nodes, fault))
