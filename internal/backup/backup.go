@@ -1,13 +1,15 @@
 // Package backup writes and reads the backup of a cluster, which is a directory.
 //
 // Each account and group shard has a file of its rows in key order. A row is a key
-// and a value, each after its length as a varint. manifest.json lists the size
+// and a value, each after its length as a varint. A directory named after the shard
+// holds its segments. manifest.json lists the size
 // and checksum of every file. It is written last, so a backup without it is
 // incomplete. Other entries of the directory are ignored.
 package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -46,10 +48,18 @@ type Manifest struct {
 // ShardFiles describes the files of one shard.
 type ShardFiles struct {
 	Rows durable.Digest `json:"rows"`
+	// Segments are those that the rows list.
+	Segments []shard.Segment `json:"segments,omitempty"`
 }
 
 // CountBytes returns the total size of the files.
-func (f ShardFiles) CountBytes() int64 { return f.Rows.Size }
+func (f ShardFiles) CountBytes() int64 {
+	byteCount := f.Rows.Size
+	for _, segment := range f.Segments {
+		byteCount += segment.Size
+	}
+	return byteCount
+}
 
 // ListShards returns the shards that a backup holds. Placement is not among them.
 func (m *Manifest) ListShards() []shard.ID {
@@ -67,6 +77,10 @@ type Backup struct {
 
 func (b *Backup) getRowsPath(id shard.ID) string {
 	return filepath.Join(b.directory, id.String()+".rows")
+}
+
+func (b *Backup) getSegmentPath(id shard.ID, segment shard.Segment) string {
+	return filepath.Join(b.directory, id.String(), segment.FileName())
 }
 
 // Open reads the manifest of the backup in directory.
@@ -112,10 +126,18 @@ func (b *Backup) VerifyShards(ctx context.Context, ids []shard.ID, reportProgres
 }
 
 func (b *Backup) verifyShard(ctx context.Context, id shard.ID) error {
-	if err := ctx.Err(); err != nil {
-		return err
+	files := b.Shards[id.String()]
+	for _, segment := range files.Segments {
+		if err := cmp.Or(b.CopySegment(id, segment, io.Discard), ctx.Err()); err != nil {
+			return err
+		}
 	}
-	return durable.VerifyFile(vfs.Default, b.getRowsPath(id), b.Shards[id.String()].Rows)
+	return cmp.Or(durable.VerifyFile(vfs.Default, b.getRowsPath(id), files.Rows), ctx.Err())
+}
+
+// CopySegment passes output the file of a segment. The bytes are valid only if it succeeds.
+func (b *Backup) CopySegment(id shard.ID, segment shard.Segment, output io.Writer) error {
+	return durable.CopyVerified(output, vfs.Default, b.getSegmentPath(id, segment), durable.GetSegmentDigest(segment))
 }
 
 // ReadRows passes the rows of a shard to visit. They are valid only if it succeeds.

@@ -36,11 +36,14 @@ func Create(directory string, layout shard.Layout) (*Writer, error) {
 }
 
 // WriteShard stores the rows that produceRows passes to its argument, in ascending key order.
-// A repeated call replaces the shard.
+// A repeated call replaces the shard. The caller then writes each of the returned segments.
 func (w *Writer) WriteShard(id shard.ID, produceRows func(shard.RowFunc) error) (files ShardFiles, err error) {
 	files.Rows, err = durable.CreateFile(vfs.Default, w.backup.getRowsPath(id), func(output io.Writer) error {
 		var row []byte
 		return produceRows(func(key, value []byte) error {
+			if segment, isSegment := shard.ParseSegmentRow(key, value); isSegment {
+				files.Segments = append(files.Segments, segment)
+			}
 			row = protowire.AppendBytes(protowire.AppendBytes(row[:0], key), value)
 			_, err := output.Write(row)
 			return err
@@ -55,6 +58,19 @@ func (w *Writer) WriteShard(id shard.ID, produceRows func(shard.RowFunc) error) 
 	return files, err
 }
 
+// WriteSegment stores the file that download produces, unless an earlier attempt has stored it.
+func (w *Writer) WriteSegment(id shard.ID, segment shard.Segment, download func(io.Writer) error) error {
+	if w.backup.CopySegment(id, segment, io.Discard) == nil {
+		return nil
+	}
+	path := w.backup.getSegmentPath(id, segment)
+	if err := durable.CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
+		return err
+	}
+	_, err := durable.WriteFile(vfs.Default, path, download)
+	return err
+}
+
 // CopyShard stores every row of source, a state that was built offline.
 func (w *Writer) CopyShard(id shard.ID, source shard.Reader) error {
 	_, err := w.WriteShard(id, func(writeRow shard.RowFunc) error { return shard.CopyRows(source, writeRow) })
@@ -65,6 +81,13 @@ func (w *Writer) CopyShard(id shard.ID, source shard.Reader) error {
 func (w *Writer) Commit() error {
 	if err := w.backup.checkShardList(); err != nil {
 		return err
+	}
+	for _, id := range w.backup.ListShards() {
+		for _, segment := range w.backup.Shards[id.String()].Segments {
+			if _, err := os.Stat(w.backup.getSegmentPath(id, segment)); err != nil {
+				return fmt.Errorf("the backup is incomplete: %w", err)
+			}
+		}
 	}
 	if err := durable.SyncDirectory(vfs.Default, w.backup.directory); err != nil {
 		return err

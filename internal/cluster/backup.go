@@ -4,7 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math/rand/v2"
+	"reflect"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,7 +64,30 @@ func (n *Node) exportShard(ctx context.Context, writer *backup.Writer, id shard.
 	if status.Leader == 0 {
 		return backup.ShardFiles{}, errors.New(status.WaitReason)
 	}
-	return writer.WriteShard(id, func(writeRow shard.RowFunc) error {
+	files, err := writer.WriteShard(id, func(writeRow shard.RowFunc) error {
 		return rafthost.ExportShard(ctx, n.transport, id, status.Leader, writeRow)
 	})
+	// Oldest first, to stay ahead of retention. If a segment expires first, the next attempt no longer lists it.
+	sources := slices.Clone(status.Replicas)
+	rand.Shuffle(len(sources), reflect.Swapper(sources))
+	for index := 0; err == nil && index < len(files.Segments); index++ {
+		err = n.exportSegment(ctx, writer, id, files.Segments[index], sources)
+	}
+	return files, err
+}
+
+// exportSegment moves the node that supplied the segment to the front of sources.
+func (n *Node) exportSegment(
+	ctx context.Context, writer *backup.Writer, id shard.ID, segment shard.Segment, sources []shard.NodeID,
+) (err error) {
+	for index, source := range sources {
+		err = writer.WriteSegment(id, segment, func(output io.Writer) error {
+			return rafthost.DownloadSegment(ctx, n.transport, source, id, segment, output)
+		})
+		if err == nil {
+			sources[0], sources[index] = source, sources[0]
+			return nil
+		}
+	}
+	return fmt.Errorf("segment %d: %w", segment.Number, err)
 }

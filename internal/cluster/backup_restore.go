@@ -55,6 +55,7 @@ func RestoreNode(ctx context.Context, config Config, source *backup.Backup, opti
 		Origin:        source.ID + config.buildOriginSuffix(),
 		Shards:        append(ids, placementShard), // empty; it records the origin on a node without other shards
 		ReplacedNames: []string{topologyFileName},
+		CopySegment:   source.CopySegment,
 		ReadRows: func(id shard.ID, visit shard.RowFunc) error {
 			if id == placementShard {
 				return nil

@@ -258,22 +258,17 @@ func TestFullDisk(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)
 	w, full := c.startWorkload(), c.findLeader(accountShard)
-	setAvailableBytes := func(available uint64, ids ...shard.NodeID) {
-		for _, id := range ids {
-			c.machines[id].disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: available, TotalBytes: 1 << 40})
-		}
-	}
-	setAvailableBytes(1, full)
+	c.setAvailableBytes(1, full)
 	c.waitUntilStatus("no leader on the full disk", func(status Status) bool {
 		return status.Nodes[full-1].Liveness == LivenessDiskFull && status.Nodes[full-1].LeaderCount == 0
 	})
 	w.waitForProgress()
-	setAvailableBytes(1, firstNodes...)
+	c.setAvailableBytes(1, firstNodes...)
 	waitUntil(t, "a refused write", func() (bool, any) {
 		_, err := c.gateway.Router().Call(t.Context(), accountShard, ledgerAppend, make([]byte, 8))
 		return errors.Is(err, shard.ErrNotApplied), err
 	})
-	setAvailableBytes(1<<39, firstNodes...)
+	c.setAvailableBytes(1<<39, firstNodes...)
 	w.stopAndVerify()
 }
 

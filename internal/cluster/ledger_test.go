@@ -22,9 +22,14 @@ const (
 	ledgerAppend shard.Method = iota // the payload starts with an 8-byte request ID
 	ledgerCount
 	ledgerRefuse
+	ledgerCheckDiskSpace
+	ledgerAddSegment
+	ledgerReadSegment
+	ledgerRemoveSegment
 )
 
 // ledgerValuePrefix starts the request ID of a payload that is stored whole and gets no sequence number.
+// The ID alone deletes it.
 const ledgerValuePrefix = 'v'
 
 var ledgerCountKey = []byte("count")
@@ -49,7 +54,15 @@ func decodeSequence(encoded []byte) uint64 {
 }
 
 func (s *ledgerService) Apply(store shard.Store, command []byte) any {
-	if command[0] == ledgerValuePrefix {
+	switch {
+	case command[0] == '{':
+		applySegmentCommand(store, command)
+		return nil
+	case command[0] == ledgerValuePrefix && len(command) == 8:
+		value, _ := store.Get(command)
+		store.DeleteSized(command, len(value))
+		return nil
+	case command[0] == ledgerValuePrefix:
 		store.Set(command[:8], command)
 		return nil
 	}
@@ -87,6 +100,12 @@ func (s *ledgerService) HandleRequest(request shard.Request) {
 				})
 			}
 			return count, err
+		})
+	case ledgerCheckDiskSpace:
+		request.Reply(nil, s.replica.CheckDiskSpace())
+	case ledgerAddSegment, ledgerReadSegment, ledgerRemoveSegment:
+		request.ServeInGoroutine(func(ctx context.Context, payload []byte) ([]byte, error) {
+			return s.serveSegmentRequest(ctx, request.Method, uint64(payload[0]))
 		})
 	default:
 		request.Reply(nil, status.Error(codes.PermissionDenied, "refused"))

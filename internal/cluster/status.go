@@ -134,14 +134,14 @@ func describeShard(id shard.ID, targets []shard.NodeID, replicas []rafthost.Repl
 		}
 	}
 	status.Replicas = rafthost.ListNodes(membership.Voters)
+	isBehind := func(replica rafthost.ReplicaStatus) bool { return replica.Membership.Version < membership.Version }
 	if absent := rafthost.SubtractNodes(targets, responders); len(absent) > 0 {
 		reasons = append(reasons, fmt.Sprintf("nodes %v: unreachable or without a replica", absent))
 	} else if len(status.Replicas) != len(targets) || len(membership.Learners) > 0 {
 		reasons = append(reasons, fmt.Sprintf("moving replicas to nodes %v", targets))
-	}
-	// Until every voter has applied a change, the loss of the leader can leave a
-	// shard waiting for a quorum of its previous voters.
-	if len(reasons) == 0 && slices.ContainsFunc(replicas, func(replica rafthost.ReplicaStatus) bool { return replica.Membership.Version < membership.Version }) {
+	} else if slices.ContainsFunc(replicas, isBehind) {
+		// Until every voter has applied a change, the loss of the leader can leave a
+		// shard waiting for a quorum of its previous voters.
 		reasons = append(reasons, "a replica has not yet applied the latest membership change")
 	}
 	if status.Leader == 0 && len(reasons) == 0 {

@@ -77,6 +77,7 @@ type ServiceFactory func(replica Replica, router Router) Service
 // for concurrent use. Callbacks run exactly once, possibly before the method
 // returns. They may call View and the asynchronous methods, and must not block.
 type Replica interface {
+	SegmentStore
 	ShardID() ID
 	// LeaderContext returns the context of the current leadership (the one
 	// given to RunLeader), or nil if this replica is not leader. A deposed

@@ -7,6 +7,8 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"korvel.example/korvel/internal/shard"
 )
 
 // ErrDamaged means that a file does not hold what was written to it.
@@ -19,6 +21,9 @@ type Digest struct {
 	Size     int64  `json:"size"`
 	Checksum uint32 `json:"crc32c"`
 }
+
+// GetSegmentDigest returns the digest of a segment's file.
+func GetSegmentDigest(segment shard.Segment) Digest { return Digest{segment.Size, segment.Checksum} }
 
 // Write implements io.Writer. It never fails.
 func (d *Digest) Write(data []byte) (int, error) {

@@ -35,6 +35,8 @@ type batchStore struct {
 	// deletedBytes counts the committed values that DeleteSized has deleted since the last forced compaction.
 	deletedBytes        atomic.Int64
 	pendingDeletedBytes int64
+	// hasSegmentChange is set by a write to the list of segments, and cleared by the applier.
+	hasSegmentChange bool
 }
 
 func newBatchStore(db *pebble.DB, id shard.ID) *batchStore {
@@ -84,6 +86,7 @@ func (s *batchStore) DeleteRange(start, end []byte) {
 }
 
 func (s *batchStore) bufferWrite(key, value []byte, isDelete bool) {
+	s.hasSegmentChange = s.hasSegmentChange || len(key) > 0 && key[0] == shard.SegmentKeyspace
 	hash := maphash.Bytes(keyHashSeed, key)
 	index, found := s.writeIndexes[hash]
 	if found && !bytes.Equal(s.writes[index].key, key) { // a hash collision

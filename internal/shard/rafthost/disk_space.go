@@ -59,10 +59,7 @@ func (r *replica) CheckDiskSpace() error {
 func (r *replica) updateReserveUse(l *leadership) {
 	lowCount, spareCount := 0, 0
 	for _, voter := range r.membership.Voters {
-		f := l.getFollower(voter)
-		if voter == r.record.ID {
-			f = &follower{impairments: r.getImpairments()}
-		}
+		f := r.describeVoter(l, voter)
 		if f.impairments&impairmentLowDisk != 0 {
 			lowCount++
 		} else if f.isActive() {
@@ -93,5 +90,8 @@ func (h *Host) reclaimDiskSpace() {
 			}
 		}
 		wasLow = isLow
+		if err := h.deleteMovedSegments(); err != nil && h.ctx.Err() == nil {
+			h.config.Logger.Warn("deleting the segments of a moved shard failed", "error", err.Error())
+		}
 	}
 }

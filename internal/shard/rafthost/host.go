@@ -32,7 +32,7 @@ type Tuning struct {
 	MemTableBytes int
 	// BlockCacheBytes is the size of Pebble's cache, memtables included (512 MiB).
 	BlockCacheBytes int
-	// SnapshotBytesPerSecond limits the snapshots that the node sends (64 MiB/s).
+	// SnapshotBytesPerSecond (64 MiB/s) limits the snapshots that the node sends, and separately its segments.
 	SnapshotBytesPerSecond int
 	// MinFreeDiskBytes is the free space (1 GiB) that is reserved for the commands
 	// that a service proposes without calling Replica.CheckDiskSpace.
@@ -75,6 +75,8 @@ const (
 	methodCreateReplica
 	methodSnapshotChunk
 	methodExportChunk
+	methodReadSegment
+	methodStoreSegment
 	FirstClusterMethod peer.Method = 50
 )
 
@@ -99,9 +101,11 @@ type Host struct {
 	scrub         scrubState
 	counters      counters
 
-	snapshotSlots   chan struct{}
-	snapshotLimiter *rate.Limiter
-	logReads        chan func()
+	snapshotSlots         chan struct{}
+	snapshotLimiter       *rate.Limiter
+	segmentLimiter        *rate.Limiter
+	incomingSnapshotCount atomic.Int32
+	logReads              chan func()
 
 	loop eventLoop
 }
@@ -122,6 +126,7 @@ func openHostOnce(config HostConfig) (*Host, error) {
 		config: config, nodeID: config.Transport.NodeID(), pacer: config.Transport.Pacer(),
 		failure: make(chan error, 1), events: newQueue[func()](),
 		snapshotSlots:   make(chan struct{}, maxConcurrentSnapshots),
+		segmentLimiter:  rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotChunkBytes),
 		snapshotLimiter: rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotChunkBytes),
 		logReads:        make(chan func(), 1024),
 	}
@@ -163,6 +168,8 @@ func (h *Host) Start(initialVoters map[shard.ID][]ReplicaID) error {
 	transport.RegisterHandler(methodCreateReplica, h.handleCreateReplica)
 	transport.RegisterHandler(methodSnapshotChunk, h.handleSnapshotChunk)
 	transport.RegisterHandler(methodExportChunk, h.handleExportChunk)
+	transport.RegisterHandler(methodReadSegment, h.buildSegmentHandler((*replica).serveReadSegment))
+	transport.RegisterHandler(methodStoreSegment, h.buildSegmentHandler((*replica).serveStoreSegment))
 	return h.runOnLoop(func() error {
 		h.loop.isStarted = true
 		h.tickReplicas()

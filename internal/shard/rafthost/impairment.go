@@ -1,14 +1,22 @@
 package rafthost
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // impairments is a set of conditions under which a replica works but should not lead.
 // A follower sends it to the leader with each heartbeat response.
 type impairments uint64
 
+// segmentSourceTicks is the silence after which a voter no longer counts as a source of segments.
+const segmentSourceTicks = 100
+
 const (
 	impairmentDamage impairments = 1 << iota
 	impairmentLowDisk
+	impairmentMissingSegments
 )
 
 func (r *replica) getImpairments() (set impairments) {
@@ -17,6 +25,9 @@ func (r *replica) getImpairments() (set impairments) {
 	}
 	if r.host.disk.isLow.Load() {
 		set |= impairmentLowDisk
+	}
+	if _, isComplete := r.segments.countMissing(); !isComplete || r.membership.Version == 0 {
+		set |= impairmentMissingSegments
 	}
 	return set
 }
@@ -42,4 +53,20 @@ func (r *replica) transferIfImpaired(l *leadership) bool {
 	return own != 0 && r.transferToAnyVoter(l, func(f *follower) bool {
 		return f.impairments != own && f.impairments.isWithin(own)
 	})
+}
+
+// isNeededForSegments reports whether another voter may still have to copy segments from leaving.
+func (r *replica) isNeededForSegments(l *leadership, leaving ReplicaID) bool {
+	return r.describeVoter(l, leaving).silentTickCount < segmentSourceTicks &&
+		slices.ContainsFunc(r.membership.Voters, func(voter ReplicaID) bool {
+			return voter != leaving && r.describeVoter(l, voter).impairments&impairmentMissingSegments != 0
+		})
+}
+
+// describeVoter is leadership.getFollower that also describes the leader.
+func (r *replica) describeVoter(l *leadership, voter ReplicaID) *follower {
+	if voter == r.record.ID {
+		return &follower{impairments: r.getImpairments()}
+	}
+	return l.getFollower(voter)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"runtime"
 	"slices"
@@ -33,6 +34,8 @@ type Import struct {
 	// ReadRows and FinishShard are called in that order for each shard, and concurrently for different shards.
 	ReadRows    func(id shard.ID, visit shard.RowFunc) error
 	FinishShard func(id shard.ID, store shard.Store)
+	// CopySegment passes output the file of a segment that the rows list.
+	CopySegment func(id shard.ID, segment shard.Segment, output io.Writer) error
 	// ReplacedNames are the caller's entries of the data directory that belong to the old data.
 	ReplacedNames []string
 }
@@ -60,12 +63,19 @@ func ImportShards(ctx context.Context, config HostConfig, source Import) (replac
 	if replacedDirectory, err = config.moveOldData(source.ReplacedNames); err != nil {
 		return "", err
 	}
-	return replacedDirectory, durable.RenameEntry(disk, nested.getPath(stateDirectoryName), config.getPath(stateDirectoryName))
+	for _, name := range []string{segmentDirectoryName, stateDirectoryName} { // the state completes the import
+		if err := durable.RenameEntry(disk, nested.getPath(name), config.getPath(name)); err != nil {
+			return "", err
+		}
+	}
+	return replacedDirectory, nil
 }
 
 func buildImport(ctx context.Context, config HostConfig, source Import) (err error) {
-	if err := durable.CreateDirectory(config.DataFS, config.getPath(stagingDirectoryName)); err != nil {
-		return err
+	for _, name := range []string{stagingDirectoryName, segmentDirectoryName} {
+		if err := durable.CreateDirectory(config.DataFS, config.getPath(name)); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -87,9 +97,13 @@ func buildImport(ctx context.Context, config HostConfig, source Import) (err err
 
 func (s *storage) importShard(ctx context.Context, id shard.ID, source Import) error {
 	tables, state := s.newTableWriter(id, id.String()), appliedState{Origin: source.Origin}
+	var segments []shard.Segment
 	err := source.ReadRows(id, func(key, value []byte) error {
 		if err := ctx.Err(); err != nil {
 			return err
+		}
+		if segment, isSegment := shard.ParseSegmentRow(key, value); isSegment {
+			segments = append(segments, segment)
 		}
 		return tables.writeRow(key, value)
 	})
@@ -103,6 +117,15 @@ func (s *storage) importShard(ctx context.Context, id shard.ID, source Import) e
 		_ = tables.closeTable() // err is the one to report
 		return fmt.Errorf("load shard %s: %w", id, err)
 	}
+	for _, segment := range segments {
+		path, _, err := s.config.stageFile(func(output io.Writer) error { return source.CopySegment(id, segment, output) })
+		if err == nil {
+			err = errors.Join(s.config.installSegment(path, id, segment), ctx.Err())
+		}
+		if err != nil {
+			return fmt.Errorf("load segment %d of shard %s: %w", segment.Number, id, err)
+		}
+	}
 	store := newBatchStore(s.db, id)
 	source.FinishShard(id, store)
 	return store.commitWrites(state, false)
@@ -111,7 +134,7 @@ func (s *storage) importShard(ctx context.Context, id shard.ID, source Import) e
 func (c HostConfig) moveOldData(extraNames []string) (replacedDirectory string, err error) {
 	disk := c.DataFS
 	destination := c.getPath(fmt.Sprint("replaced-", time.Now().UnixNano()))
-	for _, name := range slices.Concat(extraNames, durableEntryNames) {
+	for _, name := range slices.Concat(extraNames, durableEntryNames, []string{segmentDirectoryName}) {
 		if _, err := disk.Stat(c.getPath(name)); errors.Is(err, fs.ErrNotExist) {
 			continue
 		}

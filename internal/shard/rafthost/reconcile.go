@@ -41,7 +41,7 @@ func (f *follower) isActive() bool { return f.silentTickCount < electionTicks &&
 
 func (l *leadership) getFollower(id ReplicaID) *follower {
 	if l.followers[id] == nil {
-		l.followers[id] = &follower{silentTickCount: electionTicks}
+		l.followers[id] = &follower{silentTickCount: electionTicks, impairments: impairmentMissingSegments} // until it reports
 	}
 	return l.followers[id]
 }
@@ -105,11 +105,15 @@ func (r *replica) changeMembership(l *leadership, targets []shard.NodeID) bool {
 	if len(surplus) == 0 || len(r.membership.Learners) > 0 {
 		return false
 	}
-	if surplus[0] == r.host.nodeID {
+	leaving := r.membership.Voters[slices.Index(voterNodes, surplus[0])]
+	if r.isNeededForSegments(l, leaving) {
+		return false
+	}
+	if leaving == r.record.ID {
 		r.transferToBestVoter(l)
 		return true
 	}
-	return r.removeMember(l, r.membership.Voters[slices.Index(voterNodes, surplus[0])])
+	return r.removeMember(l, leaving)
 }
 
 // SubtractNodes returns a copy of nodes without those in excluded.

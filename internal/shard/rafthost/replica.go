@@ -25,12 +25,13 @@ const (
 
 // replica is one shard's replica on a Host. It implements Replica.
 type replica struct {
-	host    *Host
-	id      shard.ID
-	service shard.Service
-	logger  *slog.Logger
-	applier applier
-	intake  intake
+	host     *Host
+	id       shard.ID
+	service  shard.Service
+	logger   *slog.Logger
+	applier  applier
+	intake   intake
+	segments segmentInventory
 	// leadership is non-nil while this replica is the established leader.
 	leadership atomic.Pointer[leadership]
 	leaderHint atomic.Uint32
@@ -89,6 +90,7 @@ func (h *Host) addReplica(id shard.ID, state recoveredReplica) (*replica, error)
 	}
 	r.service = factory(r, h.config.Router)
 	r.startApplier(state.appliedState)
+	r.startSegmentMaintenance()
 	if r.record.Trust == TrustVerified {
 		r.startRaft()
 	}
@@ -133,6 +135,7 @@ func (r *replica) stopRaft() {
 func (r *replica) stop(deleteData bool) {
 	r.stopRaft()
 	r.isStopped = true
+	r.segments.cancel()
 	r.stopApplier(deleteData)
 }
 

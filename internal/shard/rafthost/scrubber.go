@@ -73,6 +73,11 @@ func (h *Host) listFileChecks() []func() error {
 	for _, extent := range s.log.ListExtents() {
 		checks = append(checks, func() error { return classifyDamage(s.log.VerifyExtent(extent), wal.ErrCorrupt) })
 	}
+	for _, r := range h.getReplicas() {
+		for _, segment := range r.listStoredSegments() {
+			checks = append(checks, func() error { return r.verifySegment(segment) })
+		}
+	}
 	return checks
 }
 

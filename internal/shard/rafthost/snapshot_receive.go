@@ -77,6 +77,8 @@ func (h *Host) findSnapshotRecipient(header snapshotHeader) (*replica, error) {
 }
 
 func (s *stagedSnapshot) receiveChunks() {
+	s.host.incomingSnapshotCount.Add(1)
+	defer s.host.incomingSnapshotCount.Add(-1)
 	defer s.discard()
 	for sequence := 0; ; sequence++ {
 		var chunk snapshotChunk
@@ -183,6 +185,7 @@ func (r *replica) replaceState(replace func() (appliedState, error), resume func
 	a.tasks.push(func() {
 		if !r.mutateState(func() (err error) {
 			a.restoreCount++
+			r.segments.invalidateList()
 			a.state, err = replace()
 			return err
 		}) {

@@ -26,7 +26,7 @@ const (
 	stagingDirectoryName = "staging"
 )
 
-// durableEntryNames are the entries that hold or describe the replicas.
+// durableEntryNames are the entries that hold or describe the replicas, except their segments.
 var durableEntryNames = []string{
 	formatFileName, logDirectoryName, stateDirectoryName,
 	logDirectoryName + corruptionSuffix, stateDirectoryName + corruptionSuffix,
@@ -111,6 +111,9 @@ func (s *storage) claimDirectory() error {
 	}
 	s.closers = append(s.closers, lock)
 	if _, err := s.checkFormatFile(); err != nil {
+		return err
+	}
+	if err := durable.CreateDirectory(fileSystem, s.config.getPath(segmentDirectoryName)); err != nil {
 		return err
 	}
 	staging := s.config.getPath(stagingDirectoryName)

@@ -172,8 +172,9 @@ func (r *replica) isExcludedBy(committed Membership) bool {
 	return committed.Version > r.creatorMembership.Version && committed.Version >= r.membership.Version && !committed.HasMember(r.record.ID)
 }
 
-// explainWait returns why the replica is not following or leading, or "".
+// explainWait returns why the replica is not healthy, or "".
 func (r *replica) explainWait() string {
+	missingCount, hasAllSegments := r.segments.countMissing()
 	switch {
 	case r.record.Trust == TrustStale:
 		return "the disk is old or corrupt; waiting for a quorum of the other replicas to replace this one"
@@ -191,7 +192,9 @@ func (r *replica) explainWait() string {
 		return fmt.Sprintf("no leader; waiting for a quorum of nodes %v", ListNodes(r.membership.Voters))
 	case r.host.disk.isLow.Load():
 		return "the disk is full, except for its reserve"
-	case !r.host.scrub.isInitialPassDone.Load():
+	case missingCount > 0:
+		return fmt.Sprintf("copying %d missing or damaged segments", missingCount)
+	case !hasAllSegments || !r.host.scrub.isInitialPassDone.Load():
 		return "verifying the data files after a start"
 	}
 	return ""

@@ -89,6 +89,7 @@ func (c *Cluster) ChangeLeader(id shard.ID) {
 	previous := c.getReplica(id)
 	previous.stop()
 	next := newReplica(id, previous.cloneStore(), previous.factory, c.Router(DataNode))
+	next.Disk = previous.Disk
 	c.mutex.Lock()
 	c.replicas[id] = next
 	c.mutex.Unlock()

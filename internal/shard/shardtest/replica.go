@@ -17,6 +17,7 @@ type proposal struct {
 
 // replica is the leader of a shard for one term.
 type replica struct {
+	*Disk
 	id         shard.ID
 	factory    shard.ServiceFactory
 	service    shard.Service
@@ -32,7 +33,7 @@ type replica struct {
 }
 
 func newReplica(id shard.ID, store *shard.MemoryStore, factory shard.ServiceFactory, router shard.Router) *replica {
-	r := &replica{id: id, factory: factory, store: store, proposals: make(chan proposal, proposalQueueLength)}
+	r := &replica{Disk: &Disk{}, id: id, factory: factory, store: store, proposals: make(chan proposal, proposalQueueLength)}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.service = factory(r, router)
 	return r
@@ -106,8 +107,6 @@ func (r *replica) enqueueProposal(ctx context.Context, p proposal) error {
 	r.proposals <- p
 	return nil
 }
-
-func (r *replica) CheckDiskSpace() error { return nil }
 
 func (r *replica) ReadBarrier(context.Context) error {
 	if r.ctx.Err() != nil {

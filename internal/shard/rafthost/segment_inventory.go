@@ -1,0 +1,209 @@
+package rafthost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/internal/shard"
+)
+
+// segmentRetryTicks separates the attempts to copy a segment that no node supplied.
+const segmentRetryTicks = 5
+
+// segmentInventory compares the segments that a replica's state lists with its files.
+type segmentInventory struct {
+	// changed wakes maintainSegments, and cancel stops it.
+	changed chan struct{}
+	cancel  context.CancelFunc
+
+	mutex  sync.Mutex
+	listed []shard.Segment // immutable
+	// missing holds the numbers of the listed segments whose file is absent or damaged.
+	missing map[uint64]bool
+	// stateVersion counts the times that the whole state was loaded or replaced.
+	// The inventory is unknown unless checkedVersion equals it.
+	stateVersion, checkedVersion int
+}
+
+func (s *segmentInventory) signalChange() {
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (s *segmentInventory) invalidateList() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stateVersion++
+	s.signalChange()
+}
+
+func (s *segmentInventory) reportDamage(segment shard.Segment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.missing[segment.Number] && slices.Contains(s.listed, segment) {
+		s.missing[segment.Number] = true
+		s.signalChange()
+	}
+}
+
+func (s *segmentInventory) countMissing() (missingCount int, isComplete bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.missing), len(s.missing) == 0 && s.checkedVersion == s.stateVersion
+}
+
+func (s *segmentInventory) isChecked() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.checkedVersion > 0
+}
+
+// listSegments returns either the missing segments or the others, oldest first.
+func (s *segmentInventory) listSegments(isMissing bool) []shard.Segment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.listed), func(segment shard.Segment) bool {
+		return s.missing[segment.Number] != isMissing
+	})
+}
+
+func (s *segmentInventory) markPresent(segment shard.Segment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.missing, segment.Number)
+}
+
+func (s *segmentInventory) getStateVersion() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.stateVersion
+}
+
+func (s *segmentInventory) replaceList(stateVersion int, listed []shard.Segment, absent map[uint64]bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, segment := range listed {
+		if s.missing[segment.Number] {
+			absent[segment.Number] = true
+		}
+	}
+	s.listed, s.missing, s.checkedVersion = listed, absent, stateVersion
+}
+
+func (r *replica) startSegmentMaintenance() {
+	s := &r.segments
+	ctx, cancel := context.WithCancel(r.host.ctx)
+	s.changed, s.cancel, s.missing, s.stateVersion = make(chan struct{}, 1), cancel, map[uint64]bool{}, 1
+	r.host.goroutines.Go(func() { r.maintainSegments(ctx) })
+}
+
+// maintainSegments makes the replica's files match its state.
+func (r *replica) maintainSegments(ctx context.Context) {
+	for ctx.Err() == nil {
+		err := r.updateInventory()
+		if err == nil {
+			err = r.copyMissingSegments(ctx)
+		}
+		if err != nil {
+			r.logger.Debug("the segments are incomplete", "error", err.Error())
+			shard.SleepContext(ctx, segmentRetryTicks*r.host.config.TickInterval)
+			continue
+		}
+		select {
+		case <-r.segments.changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// updateInventory finds the absent files, and deletes those that will never be listed.
+func (r *replica) updateInventory() error {
+	var listed []shard.Segment
+	var lastNumber uint64
+	stateVersion := r.segments.getStateVersion()
+	if err := r.ViewSnapshot(func(reader shard.Reader) error {
+		lastNumber = shard.GetLastSegmentNumber(reader)
+		shard.ScanSegments(reader, func(segment shard.Segment) bool { listed = append(listed, segment); return true })
+		return nil
+	}); err != nil {
+		return err
+	}
+	disk, directory := r.host.config.DataFS, r.host.config.getSegmentDirectory(r.id)
+	names, err := disk.List(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	unlisted, absent := make(map[string]bool, len(names)), map[uint64]bool{}
+	for _, name := range names {
+		unlisted[name] = true
+	}
+	for _, segment := range listed {
+		name := segment.FileName()
+		if !unlisted[name] {
+			absent[segment.Number] = true
+		}
+		delete(unlisted, name)
+	}
+	r.segments.replaceList(stateVersion, listed, absent)
+	// A file with a later number may be listed by an entry or a snapshot that has not been applied yet.
+	firstKeptName := shard.Segment{Number: lastNumber + 1}.FileName()
+	for name := range unlisted {
+		if name < firstKeptName {
+			if err := disk.RemoveAll(disk.PathJoin(directory, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// copyMissingSegments starts with the newest, which devices read most.
+func (r *replica) copyMissingSegments(ctx context.Context) (lastErr error) {
+	sources := SubtractNodes(ListNodes(r.getAppliedMembership().listMembers()), []shard.NodeID{r.host.nodeID})
+	for _, segment := range slices.Backward(r.segments.listSegments(true)) {
+		// Snapshots go first, because a replica cannot vote without one.
+		if ctx.Err() != nil || r.host.disk.isLow.Load() || r.host.incomingSnapshotCount.Load() > 0 {
+			return errors.New("copying is suspended")
+		}
+		if err := r.copySegment(ctx, segment, &sources); err != nil {
+			lastErr = fmt.Errorf("segment %d: %w", segment.Number, err)
+		} else {
+			r.segments.markPresent(segment)
+		}
+	}
+	return lastErr
+}
+
+// deleteMovedSegments deletes the files of the shards that have moved to other nodes.
+// A replica that is rebuilt on this node keeps the files of its predecessor.
+func (h *Host) deleteMovedSegments() error {
+	var targets map[shard.ID][]shard.NodeID
+	if err := h.runOnLoop(func() error { targets = h.loop.targets; return nil }); err != nil {
+		return err
+	}
+	names, err := h.config.DataFS.List(h.config.getPath(segmentDirectoryName))
+	for id, nodes := range targets {
+		if h.getReplicas()[id] != nil || slices.Contains(nodes, h.nodeID) || !slices.Contains(names, id.String()) {
+			continue
+		}
+		err = errors.Join(err, h.config.DataFS.RemoveAll(h.config.getSegmentDirectory(id)))
+		if created := h.getReplicas()[id]; created != nil {
+			created.segments.invalidateList()
+		}
+	}
+	return err
+}
+
+// listStoredSegments returns the segments whose files should be intact. It waits for the first inventory.
+func (r *replica) listStoredSegments() []shard.Segment {
+	for !r.segments.isChecked() && r.host.getReplicas()[r.id] == r && shard.SleepContext(r.host.ctx, time.Millisecond) {
+	}
+	return r.segments.listSegments(false)
+}
