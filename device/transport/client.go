@@ -4,6 +4,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,6 +19,9 @@ import (
 // ErrClosed is returned by calls on a closed Client or Session.
 var ErrClosed = errors.New("transport: closed")
 
+// maxResumableNodes is the number of host names for which a Client keeps a TLS session.
+const maxResumableNodes = 4
+
 // Config describes how to reach the service.
 type Config struct {
 	// Addresses are the host:port addresses of the nodes.
@@ -28,13 +32,13 @@ type Config struct {
 	// RebalancePeriod (default 2 minutes) bounds the random time after which a client on another node
 	// tries to return to its preferred one. Calls in flight finish on the node that they were sent to.
 	RebalancePeriod time.Duration
-	// TLS verifies the nodes. Nil uses the system's roots.
+	// TLS verifies the nodes. Nil uses the system's roots. NextProtos is ignored.
 	TLS *tls.Config
 	// UseGRPC carries the frames over gRPC instead of WebSocket. Turn it on behind a proxy that passes
 	// only gRPC. It is off by default because it doubles a node's memory for the connection and costs
 	// more CPU (journal/push-transport.md).
 	UseGRPC bool
-	// DialContext replaces the default TCP dialer.
+	// DialContext replaces the default dialer, which honours HTTPS_PROXY and NO_PROXY.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Observe, if set, is called after every transmission of a request. It must not block.
 	Observe func(Attempt)
@@ -69,6 +73,11 @@ type Client struct {
 
 // Dial returns a Client that connects in the background.
 func Dial(config Config) *Client {
+	config.TLS = cmp.Or(config.TLS.Clone(), &tls.Config{})
+	config.TLS.NextProtos = nil // h2 would select gRPC, which adds it by itself
+	if config.TLS.ClientSessionCache == nil {
+		config.TLS.ClientSessionCache = tls.NewLRUClientSessionCache(maxResumableNodes)
+	}
 	c := &Client{
 		config:        config,
 		stopped:       make(chan struct{}),

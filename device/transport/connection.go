@@ -12,10 +12,9 @@ import (
 )
 
 const (
-	// targetFrameBytes keeps frames short, because a node handles no request of a partial frame.
-	targetFrameBytes = 16 << 10
 	// drainTimeout exceeds the time for which a node holds a long poll.
-	drainTimeout = time.Minute
+	drainTimeout      = time.Minute
+	drainPollInterval = 250 * time.Millisecond
 )
 
 // connection is one Exchange stream to one node.
@@ -26,7 +25,6 @@ type connection struct {
 	stream  frameStream
 	hello   *korvelv1.Hello
 	health  health
-	wake    chan struct{}
 	// suspected is signalled when health.isSuspect is set.
 	suspected chan struct{}
 
@@ -36,28 +34,14 @@ type connection struct {
 	minIsolatedUptime time.Duration
 	notificationsOnly bool
 
-	mutex         sync.Mutex
-	lastRequestID uint64
-	pending       map[uint64]pendingRequest
-	priorityQueue []queuedRequest
-	normalQueue   []queuedRequest
-}
-
-// pendingRequest is a request without a response.
-type pendingRequest struct {
-	reply     chan<- *korvelv1.Response
-	byteCount int
-}
-
-type queuedRequest struct {
-	*korvelv1.Request
-	byteCount int
-	// handleDequeue may be nil.
-	handleDequeue func()
+	mutex sync.Mutex
+	queue sendQueue
+	// isWriting means that a goroutine runs writeFrames. An idle connection has none.
+	isWriting bool
 }
 
 func newConnection(ctx context.Context) *connection {
-	c := &connection{wake: make(chan struct{}, 1), suspected: make(chan struct{}, 1), pending: map[uint64]pendingRequest{}}
+	c := &connection{suspected: make(chan struct{}, 1), queue: newSendQueue()}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	return c
 }
@@ -93,6 +77,7 @@ func (c *connection) openStream(config Config, socket net.Conn) (err error) {
 	if c.hello = frame.Hello; c.hello == nil {
 		return errors.New("the first server frame has no Hello")
 	}
+	c.queue.acceptsFragments = c.hello.AcceptsFragments
 	return nil
 }
 
@@ -105,9 +90,7 @@ func (c *connection) receiveFrame() (*korvelv1.ServerFrame, error) {
 }
 
 // run serves the connection until it ends.
-func (c *connection) run(client *Client, readTimeout time.Duration) {
-	go c.writeFrames()
-	go c.monitorHealth(readTimeout)
+func (c *connection) run(client *Client) {
 	var congestion congestionDetector
 	for {
 		frame, err := c.receiveFrame()
@@ -116,7 +99,7 @@ func (c *connection) run(client *Client, readTimeout time.Duration) {
 			return
 		}
 		congestion.countResponses(frame.Responses)
-		c.deliverResponses(frame.Responses)
+		c.deliverResponses(frame)
 		if !client.isCurrent(c) {
 			continue // The sessions subscribe again on the current connection.
 		}
@@ -128,42 +111,44 @@ func (c *connection) run(client *Client, readTimeout time.Duration) {
 	}
 }
 
-func (c *connection) deliverResponses(responses []*korvelv1.Response) {
+func (c *connection) deliverResponses(frame *korvelv1.ServerFrame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, response := range responses {
-		if request, isPending := c.pending[response.Id]; isPending {
-			delete(c.pending, response.Id)
-			request.reply <- response
-		}
+	for _, response := range frame.Responses {
+		c.queue.deliverResponse(response)
+	}
+	if len(frame.GroupUpdates)+len(frame.AccountUpdates) > 0 {
+		c.health.recordPush()
+	}
+	c.startWriter()
+}
+
+// enqueue assigns request an ID and returns the channel that receives its response. The request is not
+// sent once ctx has ended.
+func (c *connection) enqueue(ctx context.Context, request *korvelv1.Request, options callOptions) <-chan *korvelv1.Response {
+	queued := queuedRequest{request, options, ctx, request.SizeVT()}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.expectResponse()
+	return c.enqueueLocked(queued)
+}
+
+func (c *connection) enqueueLocked(request queuedRequest) <-chan *korvelv1.Response {
+	defer c.startWriter()
+	return c.queue.addRequest(request)
+}
+
+func (c *connection) startWriter() {
+	if !c.isWriting && c.queue.canSend() {
+		c.isWriting = true
+		go c.writeFrames()
 	}
 }
 
-// enqueue assigns request an ID and returns the channel that receives its response.
-func (c *connection) enqueue(request *korvelv1.Request, options callOptions) <-chan *korvelv1.Response {
-	reply, byteCount := make(chan *korvelv1.Response, 1), request.SizeVT()
-	c.mutex.Lock()
-	c.lastRequestID++
-	request.Id = c.lastRequestID
-	c.pending[request.Id] = pendingRequest{reply, byteCount}
-	if queued := (queuedRequest{request, byteCount, options.handleDequeue}); options.hasPriority {
-		c.priorityQueue = append(c.priorityQueue, queued)
-	} else {
-		c.normalQueue = append(c.normalQueue, queued)
-	}
-	c.mutex.Unlock()
-	sendSignal(c.wake)
-	return reply
-}
-
-// countPending returns the number and the size of the requests without a response.
-func (c *connection) countPending() (requestCount, byteCount int) {
+func (c *connection) hasPendingRequests() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, request := range c.pending {
-		byteCount += request.byteCount
-	}
-	return len(c.pending), byteCount
+	return len(c.queue.pending) > 0
 }
 
 // closeWhenAnswered ends a replaced connection once its requests have responses, or after drainTimeout.
@@ -171,8 +156,8 @@ func (c *connection) closeWhenAnswered() {
 	defer c.cancel(errConnectionUnused)
 	ctx, cancel := context.WithTimeout(c.ctx, drainTimeout)
 	defer cancel()
-	for backoff.Sleep(ctx, healthInterval) == nil {
-		if requestCount, _ := c.countPending(); requestCount == 0 {
+	for backoff.Sleep(ctx, drainPollInterval) == nil {
+		if !c.hasPendingRequests() {
 			return
 		}
 	}
@@ -190,7 +175,7 @@ func sendSignal(signals chan<- struct{}) {
 func (c *connection) waitForResponse(ctx context.Context, reply <-chan *korvelv1.Response) *korvelv1.Response {
 	select {
 	case response := <-reply:
-		c.health.recordResponse(response)
+		c.recordResponse(response)
 		return response
 	case <-c.ctx.Done():
 		if len(reply) > 0 {
@@ -204,39 +189,23 @@ func (c *connection) waitForResponse(ctx context.Context, reply <-chan *korvelv1
 	}}
 }
 
+// writeFrames leaves isWriting set after a failure, so nothing is written again.
 func (c *connection) writeFrames() {
-	for {
-		if requests := c.takeBatch(); len(requests) > 0 {
-			if c.stream.Send(buildFrame(requests)) != nil {
-				return
-			}
-			continue
-		}
-		select {
-		case <-c.wake:
-		case <-c.ctx.Done():
-			return
-		}
+	for frame := c.takeFrame(); frame != nil && c.stream.Send(frame) == nil; frame = c.takeFrame() {
 	}
 }
 
-// takeBatch dequeues about targetFrameBytes of requests, those with priority first.
-func (c *connection) takeBatch() []*korvelv1.Request {
+// takeFrame returns the next frame. After it returns nil, the writer must exit.
+func (c *connection) takeFrame() *korvelv1.ClientFrame {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var batch []*korvelv1.Request
-	byteCount := 0
-	for _, queue := range []*[]queuedRequest{&c.priorityQueue, &c.normalQueue} {
-		count := 0
-		for ; count < len(*queue) && byteCount < targetFrameBytes; count++ {
-			queued := (*queue)[count]
-			batch, byteCount = append(batch, queued.Request), byteCount+queued.byteCount
-			if queued.handleDequeue != nil {
-				queued.handleDequeue()
-			}
-		}
-		clear((*queue)[:count])
-		*queue = (*queue)[count:]
+	c.isWriting = c.queue.canSend()
+	if !c.isWriting {
+		c.mutex.Unlock()
+		return nil
 	}
-	return batch
+	requests, fragment := c.queue.takeFrame()
+	c.mutex.Unlock()
+	frame := buildFrame(requests)
+	frame.Fragment = fragment
+	return frame
 }

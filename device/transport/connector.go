@@ -70,7 +70,8 @@ func (c *connector) openConnection(conn *connection, nodes *dialer) bool {
 	if conn.open(c.client.config, nodes, readTimeout) != nil {
 		return false
 	}
-	c.readers.Go(func() { conn.run(c.client, readTimeout) })
+	conn.startHealthChecks(readTimeout)
+	c.readers.Go(func() { conn.run(c.client) })
 	return true
 }
 

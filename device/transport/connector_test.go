@@ -124,13 +124,3 @@ func TestNextNodeIsDialledBeforeSilentConnectionEnds(t *testing.T) {
 		t.Fatalf("the client waited for the read timeout: %t; error %v", wasClosedAtDial.Load(), err)
 	}
 }
-
-func TestLongUploadDoesNotMakeNodeSuspect(t *testing.T) {
-	for byteCount, expected := range map[int]bool{1: true, maxSuspectPendingBytes: false} {
-		conn := newConnection(t.Context())
-		conn.enqueue(&korvelv1.Request{GroupId: make([]byte, byteCount)}, callOptions{})
-		if conn.suspectNode(); conn.health.isSuspect.Load() != expected {
-			t.Errorf("isSuspect is %t with a request of %d bytes", !expected, byteCount)
-		}
-	}
-}

@@ -30,7 +30,7 @@ type dialResult struct {
 func newDialer(config Config) *dialer {
 	d := &dialer{dialContext: config.DialContext, addresses: slices.Compact(slices.Sorted(slices.Values(config.Addresses)))}
 	if d.dialContext == nil {
-		d.dialContext = (&net.Dialer{}).DialContext
+		d.dialContext = dialByEnvironment
 	}
 	rand.Shuffle(len(d.addresses), func(i, j int) { d.addresses[i], d.addresses[j] = d.addresses[j], d.addresses[i] })
 	if d.nextIndex = max(0, slices.Index(d.addresses, config.PreferredAddress)); len(d.addresses) > 0 {

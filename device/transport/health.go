@@ -7,24 +7,26 @@ import (
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
-	healthInterval = 250 * time.Millisecond
-	// A silent node is pinged after busyPingDelay if a response is due. Otherwise it is pinged once after
-	// activePingDelay, while a phone's radio is still on, and then after each idlePingDelay.
-	busyPingDelay   = 500 * time.Millisecond
-	activePingDelay = 2 * time.Second
-	idlePingDelay   = 10 * time.Second
+	// A silent node is pinged after a delay that doubles with each ping, so neither an overloaded node nor
+	// millions of quiet devices cause many. While a response is due, it lies between the busy bounds.
+	minBusyPingDelay, maxBusyPingDelay = 300 * time.Millisecond, 2 * time.Second
+	// Otherwise it loses one part in idlePingDecayDivisor with each push, and so settles at a
+	// few times the usual gap between pushes. The maximum leaves an idle sibling 35 s for its refresh (P3).
+	minIdlePingDelay, maxIdlePingDelay = 1250 * time.Millisecond, 20 * time.Second
+	// maxActivePingDelay bounds the first delay after a push.
+	maxActivePingDelay   = 10 * time.Second
+	idlePingDecayDivisor = 32
 	// The read timeout is how long a ping or a dial may go unanswered.
 	minReadTimeout = 2 * time.Second
 	maxReadTimeout = 15 * time.Second
-	// A node is suspect once a ping is unanswered for the read timeout divided by suspectDivisor, with
-	// at most maxSuspectPendingBytes of requests ahead of it.
-	suspectDivisor         = 3
-	maxSuspectPendingBytes = 32 << 10
+	// A node is suspect once a ping is unanswered for the read timeout divided by suspectDivisor. A
+	// long upload ahead of the ping is no cause, because a node reports its progress.
+	suspectDivisor = 3
 	// unavailableTimeout is how long a node may refuse requests while it serves none.
 	unavailableTimeout = 2 * time.Second
 	// maxIsolatedCount is how many isolated nodes in a row a client leaves.
@@ -49,27 +51,44 @@ func computeMinIsolatedUptime(isolatedCount, nodeCount int) time.Duration {
 	return 0
 }
 
-// health holds what a connection has observed since the last check.
+// health is what a connection knows of its node. Its times are those of traffic.ReadClock.
 type health struct {
-	hasRead    atomic.Bool
-	hasServed  atomic.Bool
-	hasRefused atomic.Bool
+	// startTime and readTimeout are constant once the connection is open.
+	startTime, readTimeout time.Duration
+	lastReadTime           atomic.Int64
+	// firstRefusalTime is that of the first refusal since a shard last answered, or 0.
+	firstRefusalTime atomic.Int64
 	// isSuspect lasts until the next byte is received.
 	isSuspect atomic.Bool
-	// uptime is the sum of the checks' intervals, as a time.Duration.
-	uptime atomic.Int64
+
+	// The connection's mutex guards the remaining fields.
+	timer     *time.Timer
+	checkTime time.Duration
+	// pingTime is that of the latest ping.
+	pingTime time.Duration
+	// requestTime is that of the first request since the node was last heard.
+	requestTime                  time.Duration
+	busyPingDelay, idlePingDelay time.Duration
 }
 
-func (h *health) recordResponse(response *korvelv1.Response) {
-	switch response.GetError().GetCode() {
+func (h *health) getLastReadTime() time.Duration { return time.Duration(h.lastReadTime.Load()) }
+
+// recordResponse ends the connection if its node has only refused requests for too long.
+func (c *connection) recordResponse(response *korvelv1.Response) {
+	switch h := &c.health; response.GetError().GetCode() {
 	case korvelv1.Error_UNAVAILABLE, korvelv1.Error_OUTCOME_UNKNOWN:
-		h.hasRefused.Store(true)
+		now, first := traffic.ReadClock(), time.Duration(h.firstRefusalTime.Load())
+		if first == 0 {
+			h.firstRefusalTime.Store(int64(now))
+		} else if now-first >= unavailableTimeout && c.getUptime() >= c.minUnavailableUptime {
+			c.cancel(errNodeUnavailable)
+		}
 	case korvelv1.Error_OVERLOADED:
 		// A partitioned node sheds requests too, because those that it admitted never complete.
 	default:
-		// A node answers a subscription, with no body, without reaching any shard.
+		// A node answers a subscription without reaching any shard.
 		if response.Body != nil {
-			h.hasServed.Store(true)
+			h.firstRefusalTime.Store(0)
 		}
 	}
 }
@@ -82,64 +101,99 @@ type monitoredSocket struct {
 
 func (s monitoredSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
-	s.health.hasRead.Store(true)
+	s.health.lastReadTime.Store(int64(traffic.ReadClock()))
 	s.health.isSuspect.Store(false)
 	return count, err
 }
 
-// monitorHealth ends the connection when its node is silent or partitioned from the cluster. It sums
-// ticks instead of reading the clock, so that a suspension of this process is not a node failure.
-func (c *connection) monitorHealth(readTimeout time.Duration) {
-	var silentFor, unansweredFor, unavailableFor time.Duration
-	for isIdle := false; backoff.Sleep(c.ctx, healthInterval) == nil; {
-		silentFor += healthInterval
-		c.health.uptime.Add(int64(healthInterval))
-		switch {
-		case c.health.hasRead.Swap(false):
-			isIdle, silentFor, unansweredFor = unansweredFor > 0, 0, 0
-			c.health.isSuspect.Store(false)
-		case unansweredFor >= readTimeout:
-			c.cancel(errReadTimeout)
-		case unansweredFor > 0:
-			if unansweredFor >= readTimeout/suspectDivisor {
-				c.suspectNode()
-			}
-			unansweredFor += healthInterval
-		case silentFor >= c.getPingDelay(isIdle):
-			c.sendPing()
-			unansweredFor = healthInterval
-		}
-		switch hasRefused := c.health.hasRefused.Swap(false); {
-		case c.health.hasServed.Swap(false):
-			unavailableFor = 0
-		case hasRefused && unavailableFor >= unavailableTimeout && c.getUptime() >= c.minUnavailableUptime:
-			c.cancel(errNodeUnavailable)
-		case hasRefused || unavailableFor > 0:
-			unavailableFor += healthInterval
-		}
+// startHealthChecks makes the connection end when its node is silent. One timer runs only when a
+// decision is due.
+func (c *connection) startHealthChecks(readTimeout time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	h := &c.health
+	h.startTime, h.readTimeout = traffic.ReadClock(), readTimeout
+	h.busyPingDelay, h.idlePingDelay = minBusyPingDelay, 2*minIdlePingDelay
+	h.checkTime, h.timer = h.startTime+h.idlePingDelay, time.AfterFunc(h.idlePingDelay, c.checkHealth)
+}
+
+func (h *health) scheduleCheck(now, checkTime time.Duration) {
+	h.checkTime = checkTime
+	h.timer.Reset(checkTime - now)
+}
+
+// expectResponse is called, with the mutex held, for each request.
+func (c *connection) expectResponse() {
+	h, now := &c.health, traffic.ReadClock()
+	if h.requestTime <= h.getLastReadTime() {
+		h.requestTime, h.busyPingDelay = now, minBusyPingDelay
+	}
+	if h.checkTime > now+minBusyPingDelay {
+		h.scheduleCheck(now, now+minBusyPingDelay)
 	}
 }
 
-func (c *connection) getUptime() time.Duration { return time.Duration(c.health.uptime.Load()) }
+// recordPush is called with the connection's mutex held.
+func (h *health) recordPush() {
+	h.idlePingDelay = min(max(h.idlePingDelay-h.idlePingDelay/idlePingDecayDivisor, minIdlePingDelay), maxActivePingDelay)
+	if now := h.getLastReadTime(); h.checkTime > now+h.idlePingDelay {
+		h.scheduleCheck(now, now+h.idlePingDelay)
+	}
+}
+
+func (c *connection) checkHealth() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	h, now := &c.health, traffic.ReadClock()
+	switch {
+	case c.ctx.Err() != nil:
+	case h.pingTime > h.getLastReadTime():
+		// The time by which this check is late does not count: this process may have been suspended.
+		h.pingTime = min(h.pingTime+max(0, now-h.checkTime), now)
+		c.checkUnansweredPing(now)
+	default:
+		c.pingIfSilent(now)
+	}
+}
+
+func (c *connection) pingIfSilent(now time.Duration) {
+	h := &c.health
+	silenceStart, delay, maxDelay := h.getLastReadTime(), &h.idlePingDelay, maxIdlePingDelay
+	if len(c.queue.pending) > 0 {
+		silenceStart, delay, maxDelay = max(silenceStart, h.requestTime), &h.busyPingDelay, maxBusyPingDelay
+	}
+	if now < silenceStart+*delay {
+		h.scheduleCheck(now, silenceStart+*delay)
+		return
+	}
+	h.pingTime, *delay = now, min(2**delay, maxDelay)
+	c.enqueueLocked(queuedRequest{buildPing(), callOptions{hasPriority: true}, c.ctx, 0})
+	h.scheduleCheck(now, now+h.readTimeout/suspectDivisor)
+}
+
+func (c *connection) checkUnansweredPing(now time.Duration) {
+	h := &c.health
+	switch unansweredFor := now - h.pingTime; {
+	case unansweredFor >= h.readTimeout:
+		c.cancel(errReadTimeout)
+	case unansweredFor >= h.readTimeout/suspectDivisor:
+		if !h.isSuspect.Swap(true) {
+			sendSignal(c.suspected)
+		}
+		h.scheduleCheck(now, h.pingTime+h.readTimeout)
+	default:
+		h.scheduleCheck(now, h.pingTime+h.readTimeout/suspectDivisor)
+	}
+}
+
+// getUptime returns 0 for a connection that was never open.
+func (c *connection) getUptime() time.Duration {
+	if c.health.startTime == 0 {
+		return 0
+	}
+	return traffic.ReadClock() - c.health.startTime
+}
 
 func (c *connection) sendPing() <-chan *korvelv1.Response {
-	return c.enqueue(&korvelv1.Request{Body: &korvelv1.Request_Ping{Ping: &korvelv1.PingRequest{}}}, callOptions{hasPriority: true})
-}
-
-// getPingDelay returns how long the node may be silent. isIdle means that it last sent only a ping's response.
-func (c *connection) getPingDelay(isIdle bool) time.Duration {
-	switch requestCount, _ := c.countPending(); {
-	case requestCount > 0:
-		return busyPingDelay
-	case isIdle:
-		return idlePingDelay
-	}
-	return activePingDelay
-}
-
-// suspectNode makes the client look for another node, unless the ping may be behind a long upload.
-func (c *connection) suspectNode() {
-	if _, byteCount := c.countPending(); byteCount <= maxSuspectPendingBytes && !c.health.isSuspect.Swap(true) {
-		sendSignal(c.suspected)
-	}
+	return c.enqueue(c.ctx, buildPing(), callOptions{hasPriority: true})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"math"
 	"time"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -29,6 +30,7 @@ type Session struct {
 	handler Handler
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
+	retries retryBudget
 }
 
 // callOptions is the context value that controls how a call is queued.
@@ -51,7 +53,7 @@ func WithPriority(ctx context.Context) context.Context {
 
 // WithDequeueCallback returns a context whose calls invoke handleDequeue each time that a request
 // leaves the send queue, so that a producer can keep that queue short. handleDequeue must not block
-// or use the Client.
+// or use the Client. Such commits count as the refresh of a revocation, and pass the Client's uploads.
 func WithDequeueCallback(ctx context.Context, handleDequeue func()) context.Context {
 	return context.WithValue(ctx, callOptionsKey{}, callOptions{getCallOptions(ctx).hasPriority, handleDequeue})
 }
@@ -101,7 +103,7 @@ func (s *Session) buildAuthentication(conn *connection) *korvelv1.Request {
 // authenticate queues an authentication on conn and handles its response in the background.
 func (s *Session) authenticate(conn *connection, attemptCount int) {
 	request, start := s.buildAuthentication(conn), time.Now()
-	reply := conn.enqueue(request, callOptions{hasPriority: true})
+	reply := conn.enqueue(s.ctx, request, callOptions{hasPriority: true})
 	go func() {
 		response := conn.waitForResponse(s.ctx, reply)
 		s.observeAttempt(conn, request, response, start)
@@ -150,7 +152,7 @@ func (s *Session) unregister(cause error) bool {
 	s.cancel(cause)
 	if conn := s.client.current; conn != nil {
 		body := &korvelv1.Request_CloseSession{CloseSession: &korvelv1.CloseSessionRequest{}}
-		conn.enqueue(&korvelv1.Request{SessionId: s.id, Body: body}, callOptions{})
+		conn.enqueue(conn.ctx, &korvelv1.Request{SessionId: s.id, Body: body}, callOptions{})
 	}
 	return true
 }
@@ -200,6 +202,9 @@ func (s *Session) Call(ctx context.Context, request *korvelv1.Request) (*korvelv
 			return nil, errors.Join(err, lastRefusal)
 		}
 		response, refusal := s.transmit(ctx, conn, request)
+		if !refusal.GetCode().IsRetryable() {
+			s.retries.addTokens(1 + min(attemptCount, 1))
+		}
 		switch {
 		case refusal == nil:
 			return response, nil
@@ -211,13 +216,14 @@ func (s *Session) Call(ctx context.Context, request *korvelv1.Request) (*korvelv
 		case !isUnknown:
 			lastRefusal = refusal
 		}
-		switch {
+		switch options := getCallOptions(ctx); {
 		case conn.ctx.Err() != nil:
-		case getCallOptions(ctx).hasPriority:
-			// The delay of a refusal is meant for ordinary traffic.
+		case options.hasPriority || options.handleDequeue != nil:
+			// The delay of a refusal and the budget are meant for ordinary traffic.
 			waitBeforeRetry(ctx, nil, attemptCount)
 		default:
 			waitBeforeRetry(ctx, refusal, attemptCount)
+			s.retries.waitForToken(ctx, s.ctx.Done())
 		}
 	}
 }
@@ -246,7 +252,10 @@ func (s *Session) transmit(ctx context.Context, conn *connection, request *korve
 	}
 	envelope := &korvelv1.Request{SessionId: s.id, GroupId: request.GroupId, Body: request.Body}
 	start := time.Now()
-	response := conn.waitForResponse(ctx, conn.enqueue(envelope, getCallOptions(ctx)))
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		envelope.TimeoutMs = uint32(min(max(deadline.Sub(start).Milliseconds()+1, 1), math.MaxUint32))
+	}
+	response := conn.waitForResponse(ctx, conn.enqueue(ctx, envelope, getCallOptions(ctx)))
 	s.observeAttempt(conn, envelope, response, start)
 	return response, response.GetError()
 }

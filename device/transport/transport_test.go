@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -148,20 +147,6 @@ func TestRevocationTakesPrecedenceOverARetryableRefusal(t *testing.T) {
 	}
 }
 
-func TestPriorityRequestsAreSentFirst(t *testing.T) {
-	conn := newConnection(t.Context())
-	for _, hasPriority := range []bool{false, true, false, true} {
-		conn.enqueue(&korvelv1.Request{GroupId: make([]byte, targetFrameBytes/3)}, callOptions{hasPriority: hasPriority})
-	}
-	var ids []uint64
-	for _, request := range conn.takeBatch() {
-		ids = append(ids, request.Id)
-	}
-	if expected := []uint64{2, 4, 1}; !slices.Equal(ids, expected) {
-		t.Fatalf("the first frame has requests %v, expected %v", ids, expected)
-	}
-}
-
 func TestOnlyAShardsAnswerCountsAsService(t *testing.T) {
 	buildRefusal := func(code korvelv1.Error_Code) *korvelv1.Response {
 		return &korvelv1.Response{Body: &korvelv1.Response_Error{Error: &korvelv1.Error{Code: code}}}
@@ -173,9 +158,11 @@ func TestOnlyAShardsAnswerCountsAsService(t *testing.T) {
 		buildRefusal(korvelv1.Error_UNAVAILABLE): false,
 		{}:                                       false,
 	} {
-		var observed health
-		if observed.recordResponse(response); observed.hasServed.Load() != expected {
-			t.Errorf("response {%v}: hasServed is %t", response, !expected)
+		conn := newConnection(t.Context())
+		conn.recordResponse(buildRefusal(korvelv1.Error_UNAVAILABLE))
+		conn.recordResponse(response)
+		if isServed := conn.health.firstRefusalTime.Load() == 0; isServed != expected {
+			t.Errorf("response {%v}: isServed is %t", response, isServed)
 		}
 	}
 }

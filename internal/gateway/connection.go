@@ -55,6 +55,8 @@ type connection struct {
 	// sessions belongs to the goroutine that reads frames. An ended session stays until its ID is
 	// closed or reused, so that later requests get its cause.
 	sessions map[uint32]*session
+	// fragments is the start of a request. It belongs to the same goroutine.
+	fragments []byte
 	// sessionCount excludes the ended sessions.
 	sessionCount atomic.Int32
 	// subscribeCount is the number of unanswered SubscribeRequests.
@@ -84,12 +86,16 @@ func (g *Gateway) AcceptStream(stream Stream) {
 		stream.Abort(context.Cause(c.ctx))
 	})
 	c.sendHello()
+	if monitored, ok := stream.(monitoredStream); ok {
+		monitored.getUploadMonitor().outbox.Store(&c.outbox)
+	}
 	go c.serveFrames()
 }
 
 func (c *connection) sendHello() {
 	rand.Read(c.challenge[:])
 	hello := c.gateway.buildHello()
+	hello.AcceptsFragments = true
 	hello.Challenge, hello.NodeId = c.challenge[:], uint64(c.gateway.router.NodeID())
 	c.outbox.sendField(fieldHello, encodeMessage(hello), nil)
 	if c.gateway.isIsolated.Load() {
@@ -106,6 +112,7 @@ func (c *connection) serveFrames() {
 			return
 		}
 	}
+	c.setFragments(nil)
 	for _, s := range c.sessions {
 		s.end(errSessionClosed)
 	}
@@ -120,6 +127,9 @@ func (c *connection) handleFrame(frame []byte, readError error) {
 }
 
 func (c *connection) handleField(field wireField) error {
+	if field.number == fieldFragment {
+		return c.handleFragment(field.bytes)
+	}
 	if field.number != fieldCompressed {
 		return c.handleRequestField(field)
 	}

@@ -24,6 +24,7 @@ type socket struct {
 	net.Conn // the TCP connection
 	tls      *tls.Conn
 	gateway  *Gateway
+	upload   uploadMonitor
 	// deadlineRenewalTime belongs to the one goroutine that is writing.
 	deadlineRenewalTime time.Duration
 
@@ -38,7 +39,9 @@ func newSocket(g *Gateway, raw net.Conn, config *tls.Config) *socket {
 		_ = tcp.SetKeepAlivePeriod(keepaliveInterval)
 	}
 	g.socketCount.Add(1)
-	return &socket{Conn: raw, tls: tls.Server(&pacedConn{Conn: rawsocket.WrapConn(raw), pacer: g.pacer}, config), gateway: g}
+	s := &socket{Conn: raw, gateway: g}
+	s.tls = tls.Server(&pacedConn{Conn: rawsocket.WrapConn(raw), pacer: g.pacer, upload: &s.upload}, config)
+	return s
 }
 
 // pacedConn is the connection below a socket's TLS layer.
@@ -46,22 +49,18 @@ type pacedConn struct {
 	net.Conn
 	pacer  *pacing.Pacer
 	reader pacing.Reader
+	upload *uploadMonitor
 }
 
 func (c *pacedConn) Read(buffer []byte) (int, error) {
+	defer c.upload.recordInput()
 	return c.reader.ReadPaced(c.pacer, c.Conn, buffer)
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
 	count, err := s.tls.Read(buffer)
-	// Large frames are refused first, so that they cannot exclude the commits of a refresh.
-	limit := s.gateway.limits.MaxInputBytes
 	partialBytes := s.addPartialBytes(count)
-	if partialBytes > mediumRequestBytes {
-		limit /= 2
-	}
-	if partialBytes > freeInputBytes && s.gateway.inputBytes.Load() > limit {
-		s.gateway.metrics.shedRequests.WithLabelValues("input").Inc()
+	if !s.gateway.admitInput(partialBytes) {
 		return 0, errors.Join(errInputExhausted, s.Close())
 	}
 	return count, err
@@ -85,6 +84,7 @@ func (s *socket) Write(data []byte) (total int, err error) {
 func (s *socket) readFrame(chargedBytes *int, read func() ([]byte, error)) ([]byte, error) {
 	s.addPartialBytes(-*chargedBytes)
 	frame, err := read()
+	s.upload.recordFrameEnd()
 	*chargedBytes = len(frame) + len(frame)/256 + 32 // with an upper estimate of transport headers
 	return frame, err
 }
@@ -108,9 +108,7 @@ func (s *socket) addPartialBytes(delta int) int {
 }
 
 func (s *socket) setPartialBytes(count int) {
-	if delta := max(count, freeInputBytes) - max(s.partialBytes, freeInputBytes); delta != 0 {
-		s.gateway.inputBytes.Add(int64(delta))
-	}
+	s.gateway.chargeInput(s.partialBytes, count)
 	s.partialBytes = count
 }
 

@@ -153,6 +153,7 @@ type ServerFrame struct {
 	AccountUpdates []*AccountUpdate       `protobuf:"bytes,4,rep,name=account_updates,json=accountUpdates,proto3" json:"account_updates,omitempty"`
 	SessionEnds    []*SessionEnd          `protobuf:"bytes,5,rep,name=session_ends,json=sessionEnds,proto3" json:"session_ends,omitempty"`
 	Isolation      *Isolation             `protobuf:"bytes,6,opt,name=isolation,proto3" json:"isolation,omitempty"`
+	UploadProgress *UploadProgress        `protobuf:"bytes,15,opt,name=upload_progress,json=uploadProgress,proto3" json:"upload_progress,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -229,6 +230,13 @@ func (x *ServerFrame) GetIsolation() *Isolation {
 	return nil
 }
 
+func (x *ServerFrame) GetUploadProgress() *UploadProgress {
+	if x != nil {
+		return x.UploadProgress
+	}
+	return nil
+}
+
 // Isolation says that the node has not heard most of its peers for over a second. A client that
 // knows another node should move to it.
 type Isolation struct {
@@ -267,6 +275,43 @@ func (*Isolation) Descriptor() ([]byte, []int) {
 	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{3}
 }
 
+// UploadProgress says that the node is receiving a frame, behind which pings wait.
+type UploadProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadProgress) Reset() {
+	*x = UploadProgress{}
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadProgress) ProtoMessage() {}
+
+func (x *UploadProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadProgress.ProtoReflect.Descriptor instead.
+func (*UploadProgress) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{4}
+}
+
 type Hello struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Challenge []byte                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
@@ -282,7 +327,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +339,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +352,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{4}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hello) GetChallenge() []byte {
@@ -356,7 +401,7 @@ type SessionEnd struct {
 
 func (x *SessionEnd) Reset() {
 	*x = SessionEnd{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +413,7 @@ func (x *SessionEnd) String() string {
 func (*SessionEnd) ProtoMessage() {}
 
 func (x *SessionEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +426,7 @@ func (x *SessionEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionEnd.ProtoReflect.Descriptor instead.
 func (*SessionEnd) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{5}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SessionEnd) GetSessionId() uint32 {
@@ -415,7 +460,7 @@ type AuthenticateRequest struct {
 
 func (x *AuthenticateRequest) Reset() {
 	*x = AuthenticateRequest{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +472,7 @@ func (x *AuthenticateRequest) String() string {
 func (*AuthenticateRequest) ProtoMessage() {}
 
 func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +485,7 @@ func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
 func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{6}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuthenticateRequest) GetUser() string {
@@ -481,7 +526,7 @@ type AuthenticateResponse struct {
 
 func (x *AuthenticateResponse) Reset() {
 	*x = AuthenticateResponse{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +538,7 @@ func (x *AuthenticateResponse) String() string {
 func (*AuthenticateResponse) ProtoMessage() {}
 
 func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +551,7 @@ func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateResponse.ProtoReflect.Descriptor instead.
 func (*AuthenticateResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{7}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuthenticateResponse) GetState() Device_State {
@@ -531,7 +576,7 @@ type CloseSessionRequest struct {
 
 func (x *CloseSessionRequest) Reset() {
 	*x = CloseSessionRequest{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +588,7 @@ func (x *CloseSessionRequest) String() string {
 func (*CloseSessionRequest) ProtoMessage() {}
 
 func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +601,7 @@ func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionRequest.ProtoReflect.Descriptor instead.
 func (*CloseSessionRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{8}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{9}
 }
 
 // PingRequest is answered by the node itself and needs no session.
@@ -568,7 +613,7 @@ type PingRequest struct {
 
 func (x *PingRequest) Reset() {
 	*x = PingRequest{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +625,7 @@ func (x *PingRequest) String() string {
 func (*PingRequest) ProtoMessage() {}
 
 func (x *PingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +638,7 @@ func (x *PingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingRequest.ProtoReflect.Descriptor instead.
 func (*PingRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{9}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{10}
 }
 
 type Request struct {
@@ -645,7 +690,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +702,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +715,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{10}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1227,7 +1272,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1284,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1297,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{11}
+	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1577,15 +1622,17 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x0fRequestFragment\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xd6\x02\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\x9a\x03\n" +
 	"\vServerFrame\x12&\n" +
 	"\x05hello\x18\x01 \x01(\v2\x10.korvel.v1.HelloR\x05hello\x121\n" +
 	"\tresponses\x18\x02 \x03(\v2\x13.korvel.v1.ResponseR\tresponses\x12;\n" +
 	"\rgroup_updates\x18\x03 \x03(\v2\x16.korvel.v1.GroupUpdateR\fgroupUpdates\x12A\n" +
 	"\x0faccount_updates\x18\x04 \x03(\v2\x18.korvel.v1.AccountUpdateR\x0eaccountUpdates\x128\n" +
 	"\fsession_ends\x18\x05 \x03(\v2\x15.korvel.v1.SessionEndR\vsessionEnds\x122\n" +
-	"\tisolation\x18\x06 \x01(\v2\x14.korvel.v1.IsolationR\tisolation\"\v\n" +
-	"\tIsolation\"\xb7\x01\n" +
+	"\tisolation\x18\x06 \x01(\v2\x14.korvel.v1.IsolationR\tisolation\x12B\n" +
+	"\x0fupload_progress\x18\x0f \x01(\v2\x19.korvel.v1.UploadProgressR\x0euploadProgress\"\v\n" +
+	"\tIsolation\"\x10\n" +
+	"\x0eUploadProgress\"\xb7\x01\n" +
 	"\x05Hello\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1f\n" +
@@ -1694,140 +1741,142 @@ func file_proto_korvel_v1_delivery_proto_rawDescGZIP() []byte {
 	return file_proto_korvel_v1_delivery_proto_rawDescData
 }
 
-var file_proto_korvel_v1_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_proto_korvel_v1_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*ClientFrame)(nil),               // 0: korvel.v1.ClientFrame
 	(*RequestFragment)(nil),           // 1: korvel.v1.RequestFragment
 	(*ServerFrame)(nil),               // 2: korvel.v1.ServerFrame
 	(*Isolation)(nil),                 // 3: korvel.v1.Isolation
-	(*Hello)(nil),                     // 4: korvel.v1.Hello
-	(*SessionEnd)(nil),                // 5: korvel.v1.SessionEnd
-	(*AuthenticateRequest)(nil),       // 6: korvel.v1.AuthenticateRequest
-	(*AuthenticateResponse)(nil),      // 7: korvel.v1.AuthenticateResponse
-	(*CloseSessionRequest)(nil),       // 8: korvel.v1.CloseSessionRequest
-	(*PingRequest)(nil),               // 9: korvel.v1.PingRequest
-	(*Request)(nil),                   // 10: korvel.v1.Request
-	(*Response)(nil),                  // 11: korvel.v1.Response
-	(*GroupUpdate)(nil),               // 12: korvel.v1.GroupUpdate
-	(*AccountUpdate)(nil),             // 13: korvel.v1.AccountUpdate
-	(*Error)(nil),                     // 14: korvel.v1.Error
-	(Device_State)(0),                 // 15: korvel.v1.Device.State
-	(*SendRequest)(nil),               // 16: korvel.v1.SendRequest
-	(*CommitRequest)(nil),             // 17: korvel.v1.CommitRequest
-	(*SubscribeRequest)(nil),          // 18: korvel.v1.SubscribeRequest
-	(*EnrolRequest)(nil),              // 19: korvel.v1.EnrolRequest
-	(*RequestLinkRequest)(nil),        // 20: korvel.v1.RequestLinkRequest
-	(*GetLinkRequest)(nil),            // 21: korvel.v1.GetLinkRequest
-	(*InnerCommitRequest)(nil),        // 22: korvel.v1.InnerCommitRequest
-	(*InnerMessageRequest)(nil),       // 23: korvel.v1.InnerMessageRequest
-	(*GetInnerGroupRequest)(nil),      // 24: korvel.v1.GetInnerGroupRequest
-	(*SyncAccountRequest)(nil),        // 25: korvel.v1.SyncAccountRequest
-	(*RevokeRequest)(nil),             // 26: korvel.v1.RevokeRequest
-	(*GetRevocationRequest)(nil),      // 27: korvel.v1.GetRevocationRequest
-	(*ListDevicesRequest)(nil),        // 28: korvel.v1.ListDevicesRequest
-	(*ReserveGenerationsRequest)(nil), // 29: korvel.v1.ReserveGenerationsRequest
-	(*UploadKeyPackagesRequest)(nil),  // 30: korvel.v1.UploadKeyPackagesRequest
-	(*ClaimKeyPackageRequest)(nil),    // 31: korvel.v1.ClaimKeyPackageRequest
-	(*CountKeyPackagesRequest)(nil),   // 32: korvel.v1.CountKeyPackagesRequest
-	(*CreateGroupRequest)(nil),        // 33: korvel.v1.CreateGroupRequest
-	(*ProposeUpdateRequest)(nil),      // 34: korvel.v1.ProposeUpdateRequest
-	(*FetchRequest)(nil),              // 35: korvel.v1.FetchRequest
-	(*GetJoinRequest)(nil),            // 36: korvel.v1.GetJoinRequest
-	(*GetTreeRequest)(nil),            // 37: korvel.v1.GetTreeRequest
-	(*GetGroupInfoRequest)(nil),       // 38: korvel.v1.GetGroupInfoRequest
-	(*LeaveRequest)(nil),              // 39: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),       // 40: korvel.v1.CancelRejoinRequest
-	(*LeaseRepairRequest)(nil),        // 41: korvel.v1.LeaseRepairRequest
-	(*AwaitUnsealRequest)(nil),        // 42: korvel.v1.AwaitUnsealRequest
-	(*DepositEscrowRequest)(nil),      // 43: korvel.v1.DepositEscrowRequest
-	(*GetEscrowRequest)(nil),          // 44: korvel.v1.GetEscrowRequest
-	(*GenerationRange)(nil),           // 45: korvel.v1.GenerationRange
-	(*SendResponse)(nil),              // 46: korvel.v1.SendResponse
-	(*CommitResponse)(nil),            // 47: korvel.v1.CommitResponse
-	(*GetLinkResponse)(nil),           // 48: korvel.v1.GetLinkResponse
-	(*RevocationStatus)(nil),          // 49: korvel.v1.RevocationStatus
-	(*ListDevicesResponse)(nil),       // 50: korvel.v1.ListDevicesResponse
-	(*ClaimKeyPackageResponse)(nil),   // 51: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesResponse)(nil),  // 52: korvel.v1.CountKeyPackagesResponse
-	(*FetchResponse)(nil),             // 53: korvel.v1.FetchResponse
-	(*GetJoinResponse)(nil),           // 54: korvel.v1.GetJoinResponse
-	(*GetTreeResponse)(nil),           // 55: korvel.v1.GetTreeResponse
-	(*GetGroupInfoResponse)(nil),      // 56: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairResponse)(nil),       // 57: korvel.v1.LeaseRepairResponse
-	(*SubscribeResponse)(nil),         // 58: korvel.v1.SubscribeResponse
-	(*AwaitUnsealResponse)(nil),       // 59: korvel.v1.AwaitUnsealResponse
-	(*GetEscrowResponse)(nil),         // 60: korvel.v1.GetEscrowResponse
+	(*UploadProgress)(nil),            // 4: korvel.v1.UploadProgress
+	(*Hello)(nil),                     // 5: korvel.v1.Hello
+	(*SessionEnd)(nil),                // 6: korvel.v1.SessionEnd
+	(*AuthenticateRequest)(nil),       // 7: korvel.v1.AuthenticateRequest
+	(*AuthenticateResponse)(nil),      // 8: korvel.v1.AuthenticateResponse
+	(*CloseSessionRequest)(nil),       // 9: korvel.v1.CloseSessionRequest
+	(*PingRequest)(nil),               // 10: korvel.v1.PingRequest
+	(*Request)(nil),                   // 11: korvel.v1.Request
+	(*Response)(nil),                  // 12: korvel.v1.Response
+	(*GroupUpdate)(nil),               // 13: korvel.v1.GroupUpdate
+	(*AccountUpdate)(nil),             // 14: korvel.v1.AccountUpdate
+	(*Error)(nil),                     // 15: korvel.v1.Error
+	(Device_State)(0),                 // 16: korvel.v1.Device.State
+	(*SendRequest)(nil),               // 17: korvel.v1.SendRequest
+	(*CommitRequest)(nil),             // 18: korvel.v1.CommitRequest
+	(*SubscribeRequest)(nil),          // 19: korvel.v1.SubscribeRequest
+	(*EnrolRequest)(nil),              // 20: korvel.v1.EnrolRequest
+	(*RequestLinkRequest)(nil),        // 21: korvel.v1.RequestLinkRequest
+	(*GetLinkRequest)(nil),            // 22: korvel.v1.GetLinkRequest
+	(*InnerCommitRequest)(nil),        // 23: korvel.v1.InnerCommitRequest
+	(*InnerMessageRequest)(nil),       // 24: korvel.v1.InnerMessageRequest
+	(*GetInnerGroupRequest)(nil),      // 25: korvel.v1.GetInnerGroupRequest
+	(*SyncAccountRequest)(nil),        // 26: korvel.v1.SyncAccountRequest
+	(*RevokeRequest)(nil),             // 27: korvel.v1.RevokeRequest
+	(*GetRevocationRequest)(nil),      // 28: korvel.v1.GetRevocationRequest
+	(*ListDevicesRequest)(nil),        // 29: korvel.v1.ListDevicesRequest
+	(*ReserveGenerationsRequest)(nil), // 30: korvel.v1.ReserveGenerationsRequest
+	(*UploadKeyPackagesRequest)(nil),  // 31: korvel.v1.UploadKeyPackagesRequest
+	(*ClaimKeyPackageRequest)(nil),    // 32: korvel.v1.ClaimKeyPackageRequest
+	(*CountKeyPackagesRequest)(nil),   // 33: korvel.v1.CountKeyPackagesRequest
+	(*CreateGroupRequest)(nil),        // 34: korvel.v1.CreateGroupRequest
+	(*ProposeUpdateRequest)(nil),      // 35: korvel.v1.ProposeUpdateRequest
+	(*FetchRequest)(nil),              // 36: korvel.v1.FetchRequest
+	(*GetJoinRequest)(nil),            // 37: korvel.v1.GetJoinRequest
+	(*GetTreeRequest)(nil),            // 38: korvel.v1.GetTreeRequest
+	(*GetGroupInfoRequest)(nil),       // 39: korvel.v1.GetGroupInfoRequest
+	(*LeaveRequest)(nil),              // 40: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),       // 41: korvel.v1.CancelRejoinRequest
+	(*LeaseRepairRequest)(nil),        // 42: korvel.v1.LeaseRepairRequest
+	(*AwaitUnsealRequest)(nil),        // 43: korvel.v1.AwaitUnsealRequest
+	(*DepositEscrowRequest)(nil),      // 44: korvel.v1.DepositEscrowRequest
+	(*GetEscrowRequest)(nil),          // 45: korvel.v1.GetEscrowRequest
+	(*GenerationRange)(nil),           // 46: korvel.v1.GenerationRange
+	(*SendResponse)(nil),              // 47: korvel.v1.SendResponse
+	(*CommitResponse)(nil),            // 48: korvel.v1.CommitResponse
+	(*GetLinkResponse)(nil),           // 49: korvel.v1.GetLinkResponse
+	(*RevocationStatus)(nil),          // 50: korvel.v1.RevocationStatus
+	(*ListDevicesResponse)(nil),       // 51: korvel.v1.ListDevicesResponse
+	(*ClaimKeyPackageResponse)(nil),   // 52: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesResponse)(nil),  // 53: korvel.v1.CountKeyPackagesResponse
+	(*FetchResponse)(nil),             // 54: korvel.v1.FetchResponse
+	(*GetJoinResponse)(nil),           // 55: korvel.v1.GetJoinResponse
+	(*GetTreeResponse)(nil),           // 56: korvel.v1.GetTreeResponse
+	(*GetGroupInfoResponse)(nil),      // 57: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairResponse)(nil),       // 58: korvel.v1.LeaseRepairResponse
+	(*SubscribeResponse)(nil),         // 59: korvel.v1.SubscribeResponse
+	(*AwaitUnsealResponse)(nil),       // 60: korvel.v1.AwaitUnsealResponse
+	(*GetEscrowResponse)(nil),         // 61: korvel.v1.GetEscrowResponse
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
-	10, // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
+	11, // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
 	1,  // 1: korvel.v1.ClientFrame.fragment:type_name -> korvel.v1.RequestFragment
-	4,  // 2: korvel.v1.ServerFrame.hello:type_name -> korvel.v1.Hello
-	11, // 3: korvel.v1.ServerFrame.responses:type_name -> korvel.v1.Response
-	12, // 4: korvel.v1.ServerFrame.group_updates:type_name -> korvel.v1.GroupUpdate
-	13, // 5: korvel.v1.ServerFrame.account_updates:type_name -> korvel.v1.AccountUpdate
-	5,  // 6: korvel.v1.ServerFrame.session_ends:type_name -> korvel.v1.SessionEnd
+	5,  // 2: korvel.v1.ServerFrame.hello:type_name -> korvel.v1.Hello
+	12, // 3: korvel.v1.ServerFrame.responses:type_name -> korvel.v1.Response
+	13, // 4: korvel.v1.ServerFrame.group_updates:type_name -> korvel.v1.GroupUpdate
+	14, // 5: korvel.v1.ServerFrame.account_updates:type_name -> korvel.v1.AccountUpdate
+	6,  // 6: korvel.v1.ServerFrame.session_ends:type_name -> korvel.v1.SessionEnd
 	3,  // 7: korvel.v1.ServerFrame.isolation:type_name -> korvel.v1.Isolation
-	14, // 8: korvel.v1.SessionEnd.error:type_name -> korvel.v1.Error
-	15, // 9: korvel.v1.AuthenticateResponse.state:type_name -> korvel.v1.Device.State
-	16, // 10: korvel.v1.Request.send:type_name -> korvel.v1.SendRequest
-	17, // 11: korvel.v1.Request.commit:type_name -> korvel.v1.CommitRequest
-	6,  // 12: korvel.v1.Request.authenticate:type_name -> korvel.v1.AuthenticateRequest
-	8,  // 13: korvel.v1.Request.close_session:type_name -> korvel.v1.CloseSessionRequest
-	18, // 14: korvel.v1.Request.subscribe:type_name -> korvel.v1.SubscribeRequest
-	9,  // 15: korvel.v1.Request.ping:type_name -> korvel.v1.PingRequest
-	19, // 16: korvel.v1.Request.enrol:type_name -> korvel.v1.EnrolRequest
-	20, // 17: korvel.v1.Request.request_link:type_name -> korvel.v1.RequestLinkRequest
-	21, // 18: korvel.v1.Request.get_link:type_name -> korvel.v1.GetLinkRequest
-	22, // 19: korvel.v1.Request.inner_commit:type_name -> korvel.v1.InnerCommitRequest
-	23, // 20: korvel.v1.Request.inner_message:type_name -> korvel.v1.InnerMessageRequest
-	24, // 21: korvel.v1.Request.get_inner_group:type_name -> korvel.v1.GetInnerGroupRequest
-	25, // 22: korvel.v1.Request.sync_account:type_name -> korvel.v1.SyncAccountRequest
-	26, // 23: korvel.v1.Request.revoke:type_name -> korvel.v1.RevokeRequest
-	27, // 24: korvel.v1.Request.get_revocation:type_name -> korvel.v1.GetRevocationRequest
-	28, // 25: korvel.v1.Request.list_devices:type_name -> korvel.v1.ListDevicesRequest
-	29, // 26: korvel.v1.Request.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
-	30, // 27: korvel.v1.Request.upload_key_packages:type_name -> korvel.v1.UploadKeyPackagesRequest
-	31, // 28: korvel.v1.Request.claim_key_package:type_name -> korvel.v1.ClaimKeyPackageRequest
-	32, // 29: korvel.v1.Request.count_key_packages:type_name -> korvel.v1.CountKeyPackagesRequest
-	33, // 30: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
-	34, // 31: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
-	35, // 32: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
-	36, // 33: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
-	37, // 34: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
-	38, // 35: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
-	39, // 36: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
-	40, // 37: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	41, // 38: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
-	42, // 39: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
-	43, // 40: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
-	44, // 41: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
-	45, // 42: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	14, // 43: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	46, // 44: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	47, // 45: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	7,  // 46: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	13, // 47: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	48, // 48: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	49, // 49: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	50, // 50: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	45, // 51: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	51, // 52: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	52, // 53: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	53, // 54: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	54, // 55: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	55, // 56: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	56, // 57: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	57, // 58: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
-	58, // 59: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
-	59, // 60: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
-	60, // 61: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
-	0,  // 62: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
-	2,  // 63: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
-	63, // [63:64] is the sub-list for method output_type
-	62, // [62:63] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	4,  // 8: korvel.v1.ServerFrame.upload_progress:type_name -> korvel.v1.UploadProgress
+	15, // 9: korvel.v1.SessionEnd.error:type_name -> korvel.v1.Error
+	16, // 10: korvel.v1.AuthenticateResponse.state:type_name -> korvel.v1.Device.State
+	17, // 11: korvel.v1.Request.send:type_name -> korvel.v1.SendRequest
+	18, // 12: korvel.v1.Request.commit:type_name -> korvel.v1.CommitRequest
+	7,  // 13: korvel.v1.Request.authenticate:type_name -> korvel.v1.AuthenticateRequest
+	9,  // 14: korvel.v1.Request.close_session:type_name -> korvel.v1.CloseSessionRequest
+	19, // 15: korvel.v1.Request.subscribe:type_name -> korvel.v1.SubscribeRequest
+	10, // 16: korvel.v1.Request.ping:type_name -> korvel.v1.PingRequest
+	20, // 17: korvel.v1.Request.enrol:type_name -> korvel.v1.EnrolRequest
+	21, // 18: korvel.v1.Request.request_link:type_name -> korvel.v1.RequestLinkRequest
+	22, // 19: korvel.v1.Request.get_link:type_name -> korvel.v1.GetLinkRequest
+	23, // 20: korvel.v1.Request.inner_commit:type_name -> korvel.v1.InnerCommitRequest
+	24, // 21: korvel.v1.Request.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	25, // 22: korvel.v1.Request.get_inner_group:type_name -> korvel.v1.GetInnerGroupRequest
+	26, // 23: korvel.v1.Request.sync_account:type_name -> korvel.v1.SyncAccountRequest
+	27, // 24: korvel.v1.Request.revoke:type_name -> korvel.v1.RevokeRequest
+	28, // 25: korvel.v1.Request.get_revocation:type_name -> korvel.v1.GetRevocationRequest
+	29, // 26: korvel.v1.Request.list_devices:type_name -> korvel.v1.ListDevicesRequest
+	30, // 27: korvel.v1.Request.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	31, // 28: korvel.v1.Request.upload_key_packages:type_name -> korvel.v1.UploadKeyPackagesRequest
+	32, // 29: korvel.v1.Request.claim_key_package:type_name -> korvel.v1.ClaimKeyPackageRequest
+	33, // 30: korvel.v1.Request.count_key_packages:type_name -> korvel.v1.CountKeyPackagesRequest
+	34, // 31: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
+	35, // 32: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
+	36, // 33: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
+	37, // 34: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
+	38, // 35: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
+	39, // 36: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
+	40, // 37: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
+	41, // 38: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	42, // 39: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
+	43, // 40: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
+	44, // 41: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
+	45, // 42: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
+	46, // 43: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	15, // 44: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	47, // 45: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	48, // 46: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	8,  // 47: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	14, // 48: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	49, // 49: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	50, // 50: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	51, // 51: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	46, // 52: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	52, // 53: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	53, // 54: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	54, // 55: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	55, // 56: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	56, // 57: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	57, // 58: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	58, // 59: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
+	59, // 60: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
+	60, // 61: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
+	61, // 62: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
+	0,  // 63: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
+	2,  // 64: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
+	64, // [64:65] is the sub-list for method output_type
+	63, // [63:64] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -1838,7 +1887,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 	file_proto_korvel_v1_account_proto_init()
 	file_proto_korvel_v1_error_proto_init()
 	file_proto_korvel_v1_group_proto_init()
-	file_proto_korvel_v1_delivery_proto_msgTypes[10].OneofWrappers = []any{
+	file_proto_korvel_v1_delivery_proto_msgTypes[11].OneofWrappers = []any{
 		(*Request_Send)(nil),
 		(*Request_Commit)(nil),
 		(*Request_Authenticate)(nil),
@@ -1872,7 +1921,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_DepositEscrow)(nil),
 		(*Request_GetEscrow)(nil),
 	}
-	file_proto_korvel_v1_delivery_proto_msgTypes[11].OneofWrappers = []any{
+	file_proto_korvel_v1_delivery_proto_msgTypes[12].OneofWrappers = []any{
 		(*Response_Error)(nil),
 		(*Response_Send)(nil),
 		(*Response_Commit)(nil),
@@ -1899,7 +1948,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_delivery_proto_rawDesc), len(file_proto_korvel_v1_delivery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

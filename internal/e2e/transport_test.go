@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/sim/link"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// slowLinkMbit is 12 kB a second.
+const slowLinkMbit = 0.096
+
+func TestRevocationPassesSlowUploadWhichCompletes(t *testing.T) {
+	s := newScenario(t, nil)
+	phone := s.linkDevice("phone", withoutKeyPackagePool)
+	s.createGroups(2)
+	s.closeWhenCurrent(phone)
+	s.stealLaptop()
+	phone = s.openDevice("phone", phone.Config.Store, withoutKeyPackagePool, s.withLink(100*time.Millisecond, slowLinkMbit))
+	s.requireNoError(phone.Sync(s.ctx))
+	body, sent := make([]byte, 60_000), make(chan error, 1)
+	rand.Read(body)
+	go func() {
+		_, err := phone.Send(s.ctx, s.groups[0], body)
+		sent <- err
+	}()
+	time.Sleep(time.Second)
+	start := time.Now()
+	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+	s.requireSuccess(phone.WatchRevocation(s.ctx, s.laptop.ID(), func(*korvelv1.RevocationStatus) {}))
+	if t.Logf("the revocation took %v", time.Since(start)); len(sent) > 0 {
+		t.Error("the revocation waited for the upload")
+	}
+	s.requireNoError(<-sent)
+	t.Logf("the upload took %v", time.Since(start))
+	for len(s.waitForEvent(s.colleague, deviceengine.EventMessage).Plaintext) != len(body) {
+	}
+}
+
+// A revocation's own requests, and those of earlier SDKs, are not fragmented.
+func TestFrameThatOutlastsTheReadTimeoutIsAnswered(t *testing.T) {
+	for _, useGRPC := range []bool{false, true} {
+		t.Run(fmt.Sprint("gRPC=", useGRPC), func(t *testing.T) {
+			s := newScenario(t, nil)
+			secrets, err := s.laptop.ExportSecrets()
+			s.requireNoError(err)
+			client := s.Dial(transport.Config{UseGRPC: useGRPC, DialContext: link.New(0, slowLinkMbit).DialContext})
+			request := &korvelv1.Request{GroupId: make([]byte, 60_000), Body: &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{}}}
+			_, err = client.OpenSession(s.user, secrets.DeviceKey, transport.Handler{}).CallOnce(s.ctx, request)
+			if korvelv1.GetErrorCode(err) != korvelv1.Error_INVALID_ARGUMENT {
+				t.Fatalf("the error is %v, expected the node's refusal of group_id", err)
+			}
+		})
+	}
+}
+
+func TestClientThatOffersHTTP2ConnectsAndResumesTLS(t *testing.T) {
+	for _, useGRPC := range []bool{false, true} {
+		t.Run(fmt.Sprint("gRPC=", useGRPC), func(t *testing.T) {
+			s := newScenario(t, nil)
+			var hasResumed atomic.Bool
+			config := transport.Config{UseGRPC: useGRPC, Addresses: s.Cluster.ClientAddresses()[:1], TLS: s.Cluster.ClientTLSConfig().Clone()}
+			config.TLS.NextProtos = []string{"h2", "http/1.1"}
+			config.TLS.VerifyConnection = func(state tls.ConnectionState) error {
+				hasResumed.Store(state.DidResume)
+				return nil
+			}
+			client := transport.Dial(config)
+			defer client.Close()
+			phone := s.enrolUser("phone", func(config *deviceengine.Config) { config.Client = client })
+			client.Reconnect()
+			s.requireSuccess(phone.ListDevices(s.ctx))
+			if !hasResumed.Load() {
+				t.Error("the second connection did not resume the TLS session")
+			}
+		})
+	}
+}
