@@ -124,7 +124,7 @@ func (i *injector) injectFault(nodes []*localcluster.Node, fault workload.Fault)
 		if fault.Target == workload.TargetZone {
 			return errors.Join(i.cluster.Isolate(nodes...), i.cluster.BlockClients(nodes...))
 		}
-		return i.cluster.Isolate(nodes...)
+		return applyToNodes(nodes, func(node *localcluster.Node) error { return i.cluster.Isolate(node) })
 	case workload.FaultPartialPartition:
 		all := i.cluster.Nodes()
 		peer := all[(slices.Index(all, nodes[0])+1)%len(all)]
