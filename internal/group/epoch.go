@@ -75,7 +75,7 @@ func (v *View) ReadEpoch(id ID, epoch uint64) (*StoredEpoch, error) {
 	stored := &StoredEpoch{Row: row}
 	for distance := int64(epoch - row.CheckpointEpoch); distance >= 0; {
 		number, level := row.CheckpointEpoch+uint64(distance), computeDeltaLevel(uint64(distance))
-		encoded, found := v.reader.Get(treeTable.buildNumberKey(id, number))
+		encoded, found := v.getTreeRow(id, number)
 		if !found {
 			return nil, fmt.Errorf("%w: group %x has no tree row for epoch %d", ErrUnreadable, id, number)
 		}

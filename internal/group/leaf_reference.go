@@ -62,7 +62,7 @@ func (v *View) insertLeaves(remainder, references cryptobyte.String, treeRow []b
 func (v *View) readRecord(id ID, encoded []byte) storedRecord {
 	record := v.parseRecord(encoded)
 	if len(record.leafReferences) > 0 {
-		treeRow, _ := v.reader.Get(treeTable.buildNumberKey(id, record.epoch+1))
+		treeRow, _ := v.getTreeRow(id, record.epoch+1)
 		record.body = v.insertLeaves(record.body, record.leafReferences, treeRow)
 	}
 	return record

@@ -15,6 +15,7 @@ import (
 const (
 	protobufCommandFormat = 0x10
 	messageCommandFormat  = 0x11
+	archiveCommandFormat  = 0x12
 )
 
 // Machine is the deterministic state machine of one group shard.
@@ -95,6 +96,8 @@ func (m *Machine) Apply(store shard.Store, command []byte) any {
 		t.result.Err = t.applyMessage(command)
 	} else if len(command) > 0 && command[0] == protobufCommandFormat {
 		t.result.Err = t.applyCommand(decodeRow[grouppb.Command](&t.View, command[1:]))
+	} else if len(command) > 0 && command[0] == archiveCommandFormat {
+		t.applyArchive(decodeRow[grouppb.Archive](&t.View, command[1:]))
 	} else {
 		t.err = fmt.Errorf("%w: command starts with %.1x", ErrUnreadable, command)
 	}

@@ -158,8 +158,8 @@ func (v *View) AdvanceMessageCursor(command []byte) (copySequence uint64, advanc
 	if copySequence, err = v.findCopy(id, cursor+1, group.head, message); copySequence != 0 || err != nil {
 		return copySequence, nil, err
 	}
-	if cursor+1 < group.FirstSequence {
-		return 0, nil, korvelv1.Errorf(korvelv1.Error_EXPIRED, "after_sequence %d precedes the oldest retained record, %d", cursor, group.FirstSequence)
+	if first := v.findRetainedSequence(id, cursor+1, group.FirstSequence); cursor+1 < first {
+		return 0, nil, korvelv1.Errorf(korvelv1.Error_EXPIRED, "after_sequence %d precedes the oldest retained record, %d", cursor, first)
 	}
 	return 0, replaceCursor(command, group.head), nil
 }

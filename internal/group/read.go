@@ -40,7 +40,7 @@ func (v *View) FetchRecords(id ID, user string, request *korvelv1.FetchRequest, 
 			position = v.GetPosition(id)
 		}
 	}
-	cursor := max(request.AfterSequence, position.firstSequence-1)
+	cursor := max(request.AfterSequence, v.findRetainedSequence(id, request.AfterSequence+1, position.firstSequence)-1)
 	response := &korvelv1.FetchResponse{HeadSequence: position.Head, Epoch: position.Epoch, FirstSequence: max(cursor+1, spans[0].FirstSequence)}
 	if latest := spans[len(spans)-1]; latest.LastSequence != 0 {
 		response.HeadSequence, response.Epoch = latest.LastSequence, min(latest.LastEpoch+1, position.Epoch)
@@ -57,6 +57,10 @@ func (v *View) FetchRecords(id ID, user string, request *korvelv1.FetchRequest, 
 			v.appendRecords(response, id, max(cursor+1, span.FirstSequence), last, limit)
 			break
 		}
+	}
+	if request.UseReplayLimit && korvelv1.GetErrorCode(v.err) == korvelv1.Error_UNAVAILABLE {
+		// A missing segment counts as a backlog above the limit, so a refresh resyncs instead of waiting (P3).
+		v.err, response.Records, response.FirstSequence = nil, nil, max(request.AfterSequence+1, spans[0].FirstSequence)
 	}
 	if count := len(response.Records); request.OnlyIfComplete && count > 0 && response.Records[count-1].Sequence < response.HeadSequence {
 		response.Records = nil
@@ -115,12 +119,15 @@ func (v *View) GetJoin(id ID, user string, minSequence uint64) (*korvelv1.GetJoi
 		return nil, NewNotMemberError(id, user)
 	}
 	latest := member.Joins[len(member.Joins)-1]
-	if latest.Sequence < group.FirstSequence {
+	if latest.Sequence < v.findRetainedSequence(id, latest.Sequence, group.FirstSequence) {
 		return nil, korvelv1.Errorf(korvelv1.Error_EXPIRED, "the join at record %d is no longer retained", latest.Sequence)
+	}
+	if minSequence > 0 {
+		minSequence = v.findRetainedSequence(id, minSequence, group.FirstSequence)
 	}
 	join := latest
 	for _, earlier := range slices.Backward(member.Joins) {
-		if minSequence > 0 && earlier.Sequence >= max(minSequence, group.FirstSequence) {
+		if minSequence > 0 && earlier.Sequence >= minSequence {
 			join = earlier
 		}
 	}
@@ -132,7 +139,7 @@ func (v *View) GetJoin(id ID, user string, minSequence uint64) (*korvelv1.GetJoi
 		}
 	}
 	if join.Kind == korvelv1.GetJoinResponse_EXTERNAL_COMMIT {
-		encoded, _ := v.reader.Get(recordTable.buildNumberKey(id, join.Sequence))
+		encoded, _ := v.getRetainedRow(id, recordTable.buildNumberKey(id, join.Sequence), bySequence, join.Sequence)
 		response.Message, response.TreeEpoch = v.readRecord(id, encoded).body, join.Epoch-1
 	}
 	groupInfo := v.getEpochRow(id, response.TreeEpoch).GetGroupInfo()

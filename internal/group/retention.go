@@ -34,6 +34,7 @@ func (t *transaction) applyExpire(command *grouppb.Expire) {
 	cutoff, budget := counters.Clock-min(counters.Clock, command.RetentionSeconds), expireBudgetBytes
 	counters.ExpiryCutoff = max(counters.ExpiryCutoff, cutoff)
 	t.saveRow(buildCountersKey(), counters)
+	t.expireSegments(cutoff)
 	var dueKeys [][]byte
 	t.store.Scan(buildExpiryKey(0, ID{}, 0), buildExpiryKey(cutoff, ID{}, 0), func(key, _ []byte) bool {
 		dueKeys = append(dueKeys, bytes.Clone(key))
@@ -75,6 +76,9 @@ func (t *transaction) trimGroup(group *groupState, cutoff, visitInterval uint32,
 	for ; group.FirstSequence < end; group.FirstSequence++ {
 		t.store.Delete(recordTable.buildNumberKey(group.id, group.FirstSequence))
 	}
+	if usedBytes > 0 { // The archived records are older still.
+		t.store.DeleteSized(archiveTable.buildPrefix(group.id), usedBytes)
+	}
 	t.trimEpochs(group, startedEpochs)
 	group.IsExpiryQueued = false
 	if end <= group.head {
@@ -93,9 +97,20 @@ func (t *transaction) trimEpochs(group *groupState, startedEpochs []uint64) {
 	if len(startedEpochs) == 0 {
 		return
 	}
+	welcomeStart, welcomeEnd, checkpoint := t.findObsoleteRows(group.id, startedEpochs)
+	t.deleteRange(welcomeStart, welcomeEnd, nil)
+	t.deleteEpochsBefore(group, checkpoint)
+}
+
+// findObsoleteRows returns the bounds of the Welcomes that go with the commits of startedEpochs,
+// and the first epoch that later records need.
+func (v *View) findObsoleteRows(id ID, startedEpochs []uint64) (welcomeStart, welcomeEnd []byte, checkpoint uint64) {
 	lastEpoch := startedEpochs[len(startedEpochs)-1]
-	t.deleteRange(buildWelcomeKey(group.id, startedEpochs[0], 0), buildWelcomeKey(group.id, lastEpoch+1, 0), nil)
-	checkpoint := t.getEpochRow(group.id, lastEpoch).GetCheckpointEpoch()
+	checkpoint = v.getEpochRow(id, lastEpoch).GetCheckpointEpoch()
+	return buildWelcomeKey(id, startedEpochs[0], 0), buildWelcomeKey(id, lastEpoch+1, 0), checkpoint
+}
+
+func (t *transaction) deleteEpochsBefore(group *groupState, checkpoint uint64) {
 	for ; group.FirstEpoch < checkpoint; group.FirstEpoch++ {
 		t.store.Delete(epochTable.buildNumberKey(group.id, group.FirstEpoch))
 		t.store.Delete(treeTable.buildNumberKey(group.id, group.FirstEpoch))

@@ -13,13 +13,20 @@ import (
 // View reads a shard's applied state. It is valid only inside the callback that received it.
 type View struct {
 	reader shard.Reader
+	// segments is nil in Apply, which must not depend on the files of one replica.
+	segments shard.SegmentReader
 	// err is the first decoding failure. It overrides the callback's result.
 	err error
 }
 
-// ReadSnapshot calls read with a view of reader.
+// ReadSnapshot calls read with a view of reader, in which archived rows read as expired.
 func ReadSnapshot(reader shard.Reader, read func(*View) error) error {
-	view := &View{reader: reader}
+	return ReadWithSegments(reader, nil, read)
+}
+
+// ReadWithSegments calls read with a view of reader and of the segments that it lists.
+func ReadWithSegments(reader shard.Reader, segments shard.SegmentReader, read func(*View) error) error {
+	view := &View{reader: reader, segments: segments}
 	err := read(view)
 	return cmp.Or(view.err, err)
 }
@@ -68,14 +75,6 @@ func (v *View) scanPrefix(prefix []byte, visit func(key, value []byte)) {
 	})
 }
 
-// scanRecords visits the records in [first, last]. encoded is valid only during the call.
-func (v *View) scanRecords(id ID, first, last uint64, visit func(sequence uint64, encoded []byte) bool) {
-	if first <= last {
-		v.reader.Scan(recordTable.buildNumberKey(id, first), recordTable.buildNumberKey(id, last+1),
-			func(key, value []byte) bool { return visit(parseKeyNumber(key), value) })
-	}
-}
-
 // GetGroup returns nil if the group does not exist.
 func (v *View) GetGroup(id ID) *grouppb.Group {
 	return getRow[grouppb.Group](v, groupTable.buildPrefix(id))
@@ -112,7 +111,10 @@ func (v *View) readCounters() *grouppb.Counters {
 }
 
 func (v *View) getEpochRow(id ID, epoch uint64) *grouppb.Epoch {
-	return getRow[grouppb.Epoch](v, epochTable.buildNumberKey(id, epoch))
+	if value, found := v.getRetainedRow(id, epochTable.buildNumberKey(id, epoch), byEpoch, epoch); found {
+		return decodeRow[grouppb.Epoch](v, value)
+	}
+	return nil
 }
 
 // GetPosition returns the extent of a group's log.

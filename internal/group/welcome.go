@@ -63,9 +63,9 @@ func (a *Admission) sortRecipients(entries []mls.EncryptedGroupSecrets) (sorted 
 // readWelcome returns the Welcome of join, without the other recipients' secrets.
 func (v *View) readWelcome(id ID, join *grouppb.Join) ([]byte, error) {
 	part, index := int(join.WelcomeIndex/recipientsPerPart), int(join.WelcomeIndex%recipientsPerPart)
-	welcome := v.readWelcomePart(id, join.Epoch, 0)
+	welcome := v.readWelcomePart(id, join, 0)
 	if part > 0 {
-		welcome.Secrets = v.readWelcomePart(id, join.Epoch, part).Secrets
+		welcome.Secrets = v.readWelcomePart(id, join, part).Secrets
 	}
 	if welcome.Suite == nil || index >= len(welcome.Secrets) {
 		return nil, fmt.Errorf("%w: recipient %d of the Welcome of epoch %d", ErrUnreadable, join.WelcomeIndex, join.Epoch)
@@ -75,8 +75,8 @@ func (v *View) readWelcome(id ID, join *grouppb.Join) ([]byte, error) {
 }
 
 // readWelcomePart returns an empty Welcome if the row is unreadable.
-func (v *View) readWelcomePart(id ID, epoch uint64, part int) *mls.Welcome {
-	encoded, _ := v.reader.Get(buildWelcomeKey(id, epoch, part))
+func (v *View) readWelcomePart(id ID, join *grouppb.Join, part int) *mls.Welcome {
+	encoded, _ := v.getRetainedRow(id, buildWelcomeKey(id, join.Epoch, part), bySequence, join.Sequence)
 	if message, err := mls.ParseMessage(encoded); err == nil && message.Welcome != nil {
 		return message.Welcome
 	}

@@ -89,6 +89,8 @@ type StorageConfig struct {
 	LogRetentionBytes      int `toml:"log_retention_bytes,omitempty"`
 	SnapshotBytesPerSecond int `toml:"snapshot_bytes_per_second,omitempty"`
 	MinFreeDiskBytes       int `toml:"min_free_disk_bytes,omitempty"`
+
+	SegmentAge Duration `toml:"segment_age,omitempty"`
 }
 
 // ClusterConfig is the file form of cluster.Config.

@@ -165,7 +165,8 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 	}
 	groups := groupservice.Config{
 		IssuerKeys: &n.secrets, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
-		Retention: policy.Retention.Duration, CacheBytes: n.config.Storage.GroupCacheBytes, Logger: n.logger,
+		SegmentAge: n.config.Storage.SegmentAge.Duration,
+		Retention:  policy.Retention.Duration, CacheBytes: n.config.Storage.GroupCacheBytes, Logger: n.logger,
 	}
 	newAccountService, newGroupService := n.buildFactories(accounts, groups, publisher)
 	return map[shard.Kind]shard.ServiceFactory{

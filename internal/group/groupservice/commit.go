@@ -170,6 +170,9 @@ func (c *handshakeCall) admitCommit(held group.HeldProposals) error {
 	return c.validateInEpoch(func(epoch *group.Epoch) error {
 		admission, err := c.admitter.AdmitCommit(epoch, c.handshake, c.removals, held)
 		if err == nil {
+			err = c.checkDiskSpace(admission)
+		}
+		if err == nil {
 			c.admission = admission
 		}
 		return err
@@ -324,6 +327,9 @@ func roundUpMilliseconds(duration time.Duration) uint32 {
 }
 
 func (c *call) createGroup(request *korvelv1.CreateGroupRequest) (*korvelv1.CommitResponse, error) {
+	if err := c.replica.CheckDiskSpace(); err != nil {
+		return nil, err
+	}
 	var admission *group.Admission
 	err := c.ordinaryWorkers.runTask(func() error {
 		return c.readSnapshot(func(view *group.View) (err error) {

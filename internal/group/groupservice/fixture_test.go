@@ -124,7 +124,10 @@ type fixture struct {
 	events            []*servicepb.GroupEvent
 }
 
-const testRetention = 1000 * time.Second
+const (
+	testRetention  = 1000 * time.Second
+	testSegmentAge = 5 * time.Second
+)
 
 var (
 	testLayout = shard.Layout{AccountShardCount: 4, GroupShardCount: 1}
@@ -139,6 +142,7 @@ func runWithGroup(t *testing.T, memberCount int, test func(*fixture)) {
 		}}
 		factory := NewFactory(Config{
 			IssuerKeys: f.authority.IssuerKeys, SenderKey: f.authority.SenderKey, Retention: testRetention,
+			SegmentAge: testSegmentAge,
 			Publish: func(_ shard.ID, events []*servicepb.GroupEvent) {
 				for _, event := range events {
 					f.events = append(f.events, event.CloneVT())

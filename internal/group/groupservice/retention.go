@@ -10,12 +10,21 @@ import (
 	"korvel.example/korvel/internal/shard"
 )
 
+// getClockInterval returns the period at which a leader advances the shard's clock.
+func (c *Config) getClockInterval() time.Duration {
+	return max(min(c.Retention/100, c.SegmentAge/5, time.Minute), time.Second)
+}
+
+func convertToClock(duration time.Duration) uint32 {
+	return uint32(min(math.Ceil(duration.Seconds()), math.MaxUint32))
+}
+
 // runRetention advances the shard's clock by the time that this leader measures, and deletes
 // expired records in steps that are short enough not to delay other commands.
 func (s *service) runRetention(ctx context.Context) {
-	interval := min(max(s.config.Retention/100, time.Second), time.Minute)
+	interval := s.config.getClockInterval()
 	// A record is dated up to one interval before its append.
-	retentionSeconds := uint32(min(math.Ceil(s.config.Retention.Seconds()+interval.Seconds()), math.MaxUint32))
+	retentionSeconds := convertToClock(min(s.config.Retention, math.MaxInt64-interval) + interval)
 	var clock uint32
 	if err := s.readSnapshot(func(view *group.View) error { clock = view.GetClock(); return nil }); err != nil {
 		s.config.Logger.Error("retention stopped", "shard", s.replica.ShardID(), "error", err)

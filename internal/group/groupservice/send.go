@@ -94,6 +94,10 @@ func (c *messageCall) screenMessage() {
 }
 
 func (c *messageCall) proposeMessage() {
+	if err := c.replica.CheckDiskSpace(); err != nil {
+		c.reply(nil, err)
+		return
+	}
 	c.replica.ProposeAsync(c.ctx, c.command, func(untyped any, err error) {
 		switch result, _ := untyped.(*group.Result); {
 		case err != nil:

@@ -39,6 +39,8 @@ type Config struct {
 	Publish func(shard.ID, []*servicepb.GroupEvent)
 	// Retention is the minimum time for which a record is kept.
 	Retention time.Duration
+	// SegmentAge is the minimum age at which a record moves from the replicated state to a segment.
+	SegmentAge time.Duration
 	// CacheBytes bounds the node's caches: a quarter, up to maxTreeCacheBytes, for ratchet trees,
 	// and the rest for log heads and members.
 	CacheBytes int
@@ -54,6 +56,8 @@ type node struct {
 	epochs   *epochCache
 	// replicaCount includes stopped replicas until their memory is collected.
 	replicaCount *atomic.Int64
+	// archiveMutex limits the writing of segments to one core.
+	archiveMutex sync.Mutex
 	// Refreshes have their own workers, so that they never queue behind other work.
 	refreshWorkers, ordinaryWorkers, scanWorkers, headWorkers workerLimit
 	fetchQueue                                                *fetchQueue
@@ -74,6 +78,7 @@ type service struct {
 // NewFactory returns the factory of one node's group shards.
 func NewFactory(config Config) shard.ServiceFactory {
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
+	config.SegmentAge = cmp.Or(config.SegmentAge, DefaultSegmentAge)
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	shared := &node{
@@ -137,6 +142,7 @@ func (s *service) RunLeader(ctx context.Context) {
 	defer s.leadershipStart.Store(nil)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.runRetention(ctx) })
+	tasks.Go(func() { s.runArchiver(ctx) })
 	tasks.Go(func() { s.coordinators.runCleanup(ctx) })
 	s.runOutbox(ctx)
 	tasks.Wait()
@@ -237,7 +243,7 @@ func (s *service) useCache(access func()) error {
 
 // readSnapshot runs a read of any length, which does not delay Apply.
 func (s *service) readSnapshot(read func(*group.View) error) error {
-	return s.replica.ViewSnapshot(func(reader shard.Reader) error { return group.ReadSnapshot(reader, read) })
+	return s.replica.ViewSnapshot(func(reader shard.Reader) error { return group.ReadWithSegments(reader, s.replica, read) })
 }
 
 // proposeCommand returns the error of the log or else that of the state machine.

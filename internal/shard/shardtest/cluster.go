@@ -68,6 +68,9 @@ func (c *Cluster) getReplica(id shard.ID) *replica {
 // Replica returns the current leader of a shard.
 func (c *Cluster) Replica(id shard.ID) shard.Replica { return c.getReplica(id) }
 
+// Disk returns the disk of a shard, which is the same for all its leaders.
+func (c *Cluster) Disk(id shard.ID) *Disk { return c.getReplica(id).Disk }
+
 // Service returns the service of the current leader of a shard.
 func (c *Cluster) Service(id shard.ID) shard.Service { return c.getReplica(id).service }
 
