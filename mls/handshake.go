@@ -23,12 +23,16 @@ func (g *Group) ownSender() Sender {
 	return Sender{SenderMember, uint32(g.ownIndex)}
 }
 
+func (g *Group) computeMembershipTag(content *authenticatedContent) []byte {
+	return g.suite().MAC(g.getSecret(secretMembership), content.marshalTBM(g.Context()))
+}
+
 // wrapHandshake adds the membership tag or encrypts. It also returns the group
 // that has consumed the message key, if one was used.
 func (g *Group) wrapHandshake(content *authenticatedContent, encrypt *EncryptOptions) (*Group, *Message, error) {
 	if encrypt == nil {
 		if g.isMember() {
-			content.MembershipTag = g.suite().MAC(g.getSecret(secretMembership), content.marshalTBM(g.Context()))
+			content.MembershipTag = g.computeMembershipTag(content)
 		}
 		return g, &Message{Public: content.PublicMessage}, nil
 	}
@@ -121,23 +125,32 @@ func checkOwnProposal(config *Config, proposal *Proposal) error {
 
 // ProposeUpdate proposes to replace the own leaf.
 func (g *Group) ProposeUpdate(leafOptions LeafOptions, options ProposalOptions) (*ProposalResult, error) {
-	previous, err := g.OwnLeaf()
+	proposal, secrets, err := g.buildUpdate(leafOptions)
 	if err != nil {
 		return nil, err
+	}
+	result, err := g.Propose(proposal, options)
+	if err != nil {
+		return nil, err
+	}
+	result.Secrets = secrets
+	return result, nil
+}
+
+func (g *Group) buildUpdate(leafOptions LeafOptions) (*Proposal, *LeafSecrets, error) {
+	previous, err := g.OwnLeaf()
+	if err != nil {
+		return nil, nil, err
 	}
 	leaf, err := g.newReplacementLeaf(previous, leafOptions, LeafSourceUpdate)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := leaf.sign(g.suite(), g.Context().GroupID, g.ownIndex); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	result, err := g.Propose(&Proposal{Type: ProposalUpdate, Leaf: leaf.LeafNode}, options)
-	if err != nil {
-		return nil, err
-	}
-	result.Secrets = &LeafSecrets{EncryptionKey: leaf.encryptionKeyPair, SignatureKey: leaf.signatureKeyPair}
-	return result, nil
+	secrets := &LeafSecrets{EncryptionKey: leaf.encryptionKeyPair, SignatureKey: leaf.signatureKeyPair}
+	return &Proposal{Type: ProposalUpdate, Leaf: leaf.LeafNode}, secrets, nil
 }
 
 // newReplacementLeaf fills the zero fields of options from previous. An external

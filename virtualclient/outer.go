@@ -164,6 +164,21 @@ func (k *Keyring) Commit(generation Generation, group *mls.Group, options mls.Co
 
 // ProposeUpdate creates an Update proposal from an OperationLeafNode generation.
 func (k *Keyring) ProposeUpdate(generation Generation, group *mls.Group) (*Proposed, error) {
+	return k.proposeUpdate(generation, group, func(leaf mls.LeafOptions) (*mls.ProposalResult, error) {
+		return group.ProposeUpdate(leaf, mls.ProposalOptions{})
+	})
+}
+
+// ProposeUpdateAhead is ProposeUpdate for a later epoch: see mls.Group.ProposeUpdateAhead.
+func (k *Keyring) ProposeUpdateAhead(generation Generation, group *mls.Group, context *mls.GroupContext) (*Proposed, error) {
+	return k.proposeUpdate(generation, group, func(leaf mls.LeafOptions) (*mls.ProposalResult, error) {
+		return group.ProposeUpdateAhead(context, leaf)
+	})
+}
+
+func (k *Keyring) proposeUpdate(
+	generation Generation, group *mls.Group, propose func(mls.LeafOptions) (*mls.ProposalResult, error),
+) (*Proposed, error) {
 	info, secrets, err := k.beginLeafOperation(generation, group.Context(), mls.LeafSourceUpdate)
 	if err != nil {
 		return nil, err
@@ -172,7 +187,7 @@ func (k *Keyring) ProposeUpdate(generation Generation, group *mls.Group) (*Propo
 	if err != nil {
 		return nil, err
 	}
-	result, err := group.ProposeUpdate(leaf, mls.ProposalOptions{})
+	result, err := propose(leaf)
 	if err != nil {
 		return nil, err
 	}

@@ -67,16 +67,19 @@ func ParseCommit(id ID, user string, request *korvelv1.CommitRequest) (*Handshak
 	return handshake, nil
 }
 
+// measurePathCiphertexts takes a nil path too.
+func measurePathCiphertexts(path *mls.UpdatePath) (byteCount int) {
+	if path != nil {
+		for _, node := range path.Nodes {
+			byteCount += len(node.EncryptedPathSecrets)
+		}
+	}
+	return byteCount
+}
+
 // checkPathSize refuses padding, which the other checks cannot see in a ciphertext.
 func checkPathSize(path *mls.UpdatePath, memberCount int) error {
-	if path == nil {
-		return nil
-	}
-	size, limit := 0, maxPathCiphertextBytes*memberCount
-	for _, node := range path.Nodes {
-		size += len(node.EncryptedPathSecrets)
-	}
-	if size > limit {
+	if size, limit := measurePathCiphertexts(path), maxPathCiphertextBytes*memberCount; size > limit {
 		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the encrypted path secrets have %d bytes, the limit is %d", size, limit)
 	}
 	return nil
@@ -111,48 +114,22 @@ func (h *Handshake) MayReplaceLeaves() bool {
 	})
 }
 
-// FindRefresher reports whether the sender's new leaf has a certified revocation count above
-// currentCount. It needs no epoch, so it also works for a commit that has lost its epoch.
-func (a *Admitter) FindRefresher(h *Handshake, currentCount uint64) (Refresher, bool) {
-	if h.newLeaf == nil || parseCredential(h.newLeaf.Credential).RevocationCount <= currentCount {
-		return Refresher{}, false
+// GetClaimedCount returns the unverified revocation count of the sender's new leaf, or zero if it has none.
+func (h *Handshake) GetClaimedCount() uint64 {
+	if h.newLeaf == nil {
+		return 0
+	}
+	return parseCredential(h.newLeaf.Credential).RevocationCount
+}
+
+// IsRefresh reports whether the sender's new leaf has a certified revocation count above currentCount.
+// It needs no epoch, so it also works for a commit that has lost its epoch.
+func (a *Admitter) IsRefresh(h *Handshake, currentCount uint64) bool {
+	if h.GetClaimedCount() <= currentCount {
+		return false
 	}
 	verified, err := a.issuerKeys.VerifyLeaf(h.newLeaf.Credential.Identity, h.newLeaf.SignatureKey)
-	if err != nil || verified.User != h.User {
-		return Refresher{}, false
-	}
-	return Refresher{User: h.User, RevocationCount: verified.RevocationCount}, true
-}
-
-// HeldProposal is a validated Update that waits outside the log for a commit to cover it.
-type HeldProposal struct {
-	Record    *korvelv1.Record
-	message   *mls.Message
-	reference string
-}
-
-// HeldProposals is a set of proposals, keyed by reference.
-type HeldProposals map[string]*HeldProposal
-
-func (h *HeldProposals) add(proposal *HeldProposal) {
-	if *h == nil {
-		*h = HeldProposals{}
-	}
-	(*h)[proposal.reference] = proposal
-}
-
-// AdmitUpdate validates an Update proposal.
-func AdmitUpdate(epoch *Epoch, h *Handshake) (*HeldProposal, error) {
-	verified, err := epoch.Public.VerifyProposal(h.message)
-	if err != nil {
-		return nil, convertValidationError("proposal", err)
-	}
-	leaf, _ := epoch.Public.Tree().Leaf(mls.LeafIndex(verified.Sender.Index)) // VerifyProposal has found the leaf.
-	if err := checkSigner("the proposer", leaf, h.User); err != nil {
-		return nil, err
-	}
-	record := &korvelv1.Record{Kind: korvelv1.Record_PROPOSAL, Epoch: h.Epoch, User: h.User, Body: h.encoded}
-	return &HeldProposal{Record: record, message: h.message, reference: string(verified.Reference)}, nil
+	return err == nil && verified.User == h.User
 }
 
 // AdmitCommit validates a commit of epoch. It may refer to the proposals of removals and to held
@@ -165,11 +142,9 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 	record := &korvelv1.Record{Kind: korvelv1.Record_COMMIT, Epoch: h.Epoch, User: h.User, Body: h.encoded}
 	var proposals []*mls.Message
 	var proposers []string
-	for _, entry := range h.message.Public.Commit.Proposals {
-		if proposal := held[string(entry.Reference)]; proposal != nil {
-			proposals, record.Proposals = append(proposals, proposal.message), append(record.Proposals, proposal.Record.Body)
-			proposers = append(proposers, proposal.Record.User)
-		}
+	covered := held.listCovered(h)
+	for _, proposal := range covered {
+		proposals, proposers = append(proposals, proposal.message), append(proposers, proposal.Record.User)
 	}
 	for _, removal := range removals {
 		if message, err := mls.ParseMessage(removal.Proposal); err == nil {
@@ -186,6 +161,9 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 		return nil, korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the group would have %d members, the limit is %d", public.Tree().MemberCount(), korvelv1.MaxGroupMembers)
 	}
 	if err := checkSigner("the committer", summary.CommitterLeaf, h.User); err != nil {
+		return nil, err
+	}
+	if record.Proposals, err = encodeWithTags(covered, h.request.MembershipTags); err != nil {
 		return nil, err
 	}
 	groupInfo, err := admitGroupInfo(public, summary.Committer, h)

@@ -3,141 +3,186 @@ package group
 import (
 	"slices"
 	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-const (
-	// A first turn lasts a quarter of a refresh's first reservation.
-	firstTurnDivisor = 4
-	// positionLifetime is the time for which a user without a request keeps its position.
-	positionLifetime = 10 * time.Second
-)
-
-// CommitQueue lets the users whose ordinary commits lost an epoch of one group retry one at a time,
-// in order of arrival. A user's first turn only keeps the other losers waiting, so that an unused one
-// delays no new commit. Its further turns exclude all ordinary commits and double in length, up to
-// maxTermDoublings times. Many waiting leaf updates share one turn, as Update proposals. Refreshes
-// ignore the queue. Like [Schedule], it is soft state of the leader, and the caller serializes its methods.
-type CommitQueue struct {
-	// Version changes when a waiting request may have a new Turn.
-	Version uint64
-	// Held has the proposals that this epoch's turns were given.
-	Held HeldProposals
-
+// commitQueue is one class of a CommitScheduler. It either has a holder, collects proposals, or has no request.
+type commitQueue struct {
+	*classPolicy
+	version     uint64
 	memberCount int
-	committers  []*committer
-	holder      *committer
-	// collectionEnd is not zero while the queue waits for invited proposals.
+	waiters     []*waiter
+	holder      *waiter
+	// held has the proposals that this epoch's turns were given.
+	held HeldProposals
+	// collectionEnd is not zero while the queue waits for proposals.
 	collectionEnd time.Time
 }
 
-type committer struct {
-	user string
+// waiter is a user's position. Its Arrival is the latest, but keeps a Proposal until the epoch ends.
+type waiter struct {
+	Arrival
 	// requestCount is the number of the user's requests between Enter and Exit.
-	requestCount, turnCount int
+	requestCount int
 	// deadline ends the holder's turn, and the position of another user without a request.
-	deadline        time.Time
-	canPropose      bool
-	invitationCount int
-	// isInvited lasts until the user's next request. It and proposal refer to the current epoch.
-	isInvited bool
-	proposal  *HeldProposal
+	deadline                                    time.Time
+	turnCount, collectionCount, delegationCount int
+	// owesProposal is set while a collection waits for the user.
+	owesProposal bool
+	// hasDeclined is set once the user has answered a collection with a commit.
+	hasDeclined bool
+	// isInvitationDue is set from the start of a delegation until a request polls.
+	isInvitationDue bool
 }
 
-// Excludes reports whether an ordinary commit of user must wait for its turn.
-func (q *CommitQueue) Excludes(user string, now time.Time) bool {
-	q.advanceTurn(now)
-	return !q.collectionEnd.IsZero() || q.holder != nil && q.holder.turnCount > 1 && q.holder.user != user
+func (w *waiter) isDelegating() bool { return w.Delegates && w.Proposal != nil }
+
+func (w *waiter) canJoinCollection() bool {
+	return w.requestCount > 0 && w.CanPropose && !w.hasDeclined
 }
 
-// IsIdle reports whether the queue holds no state that needs to be kept.
-func (q *CommitQueue) IsIdle(now time.Time) bool {
-	q.advanceTurn(now)
-	return len(q.committers) == 0
-}
+func (q *commitQueue) isCollecting() bool { return !q.collectionEnd.IsZero() }
 
-// Enter queues a request, which must later call Exit. proposal is the request's Update, if it is for the
-// current epoch.
-func (q *CommitQueue) Enter(request *Handshake, proposal *HeldProposal, memberCount int, now time.Time) {
-	q.memberCount = memberCount
-	q.advanceTurn(now)
-	c := q.findCommitter(request.User)
-	if c == nil {
-		c = &committer{user: request.User}
-		q.committers = append(q.committers, c)
-	}
-	if c.canPropose = !request.IsCommit() || request.request.CanPropose; c.isInvited {
-		q.collectProposal(c, proposal, now)
-	}
-	if c.requestCount++; c == q.holder && c.turnCount == 1 {
-		q.grantTurn(c, now)
-	}
-}
-
-// Exit ends a request.
-func (q *CommitQueue) Exit(user string, now time.Time) {
-	if c := q.findCommitter(user); c != nil {
-		if c.requestCount = max(0, c.requestCount-1); c != q.holder {
-			c.deadline = now.Add(positionLifetime)
-		}
-	}
-}
-
-// Poll returns the turn of a user who has entered. It is zero once the user has left the queue.
-func (q *CommitQueue) Poll(user string, now time.Time) Turn {
-	q.advanceTurn(now)
-	switch c := q.findCommitter(user); {
-	case c == nil:
-		return Turn{}
-	case c == q.holder:
-		return Turn{ReservedFor: c.deadline.Sub(now), Proposals: q.handOverProposals()}
-	case q.holder != nil:
-		return Turn{PollAt: q.holder.deadline}
-	case c.isInvited:
-		return Turn{SubmitProposal: true}
-	}
-	return Turn{PollAt: q.collectionEnd}
-}
-
-// HasUser reports whether user has a position.
-func (q *CommitQueue) HasUser(user string) bool { return q.findCommitter(user) != nil }
-
-// RemoveUser ends the turn and the position of a user whose commit needs no further attempt.
-func (q *CommitQueue) RemoveUser(user string) {
-	q.committers = slices.DeleteFunc(q.committers, func(c *committer) bool { return c.user == user })
-	if q.holder != nil && q.holder.user == user {
-		q.holder = nil
-		q.Version++
-	}
-}
-
-// advanceTurn moves a holder whose turn has expired to the end, and grants the next turn.
-func (q *CommitQueue) advanceTurn(now time.Time) {
-	if expired := q.holder; expired != nil {
-		if now.Before(expired.deadline) {
-			return
-		}
-		q.RemoveUser(expired.user)
-		expired.deadline, q.committers = expired.deadline.Add(positionLifetime), append(q.committers, expired)
-	}
-	q.committers = slices.DeleteFunc(q.committers, func(c *committer) bool { return c.requestCount == 0 && !now.Before(c.deadline) })
-	if q.advanceCollection(now) {
-		return
-	}
-	index := slices.IndexFunc(q.committers, func(c *committer) bool { return c.requestCount > 0 })
-	if index >= 0 && !q.startCollection(q.committers[index], now) {
-		q.grantTurn(q.committers[index], now)
-	}
-}
-
-func (q *CommitQueue) grantTurn(c *committer, now time.Time) {
-	q.holder, c.deadline = c, now.Add(computeReservationTerm(q.memberCount, c.turnCount)/firstTurnDivisor)
-	c.turnCount++
-	q.Version++
-}
-
-func (q *CommitQueue) findCommitter(user string) *committer {
-	if index := slices.IndexFunc(q.committers, func(c *committer) bool { return c.user == user }); index >= 0 {
-		return q.committers[index]
+func (q *commitQueue) findFirst(matches func(*waiter) bool) *waiter {
+	if index := slices.IndexFunc(q.waiters, matches); index >= 0 {
+		return q.waiters[index]
 	}
 	return nil
+}
+
+func (q *commitQueue) findWaiter(user string) *waiter {
+	return q.findFirst(func(w *waiter) bool { return w.User == user })
+}
+
+func (q *commitQueue) removeWaiters(matches func(*waiter) bool) {
+	q.waiters = slices.DeleteFunc(q.waiters, matches)
+	if q.holder != nil && matches(q.holder) {
+		q.holder = nil
+		q.version++
+	}
+}
+
+func (q *commitQueue) endEpoch(isDone func(*waiter) bool) {
+	q.removeWaiters(isDone)
+	for _, w := range q.waiters {
+		w.owesProposal, w.Proposal = false, nil
+	}
+	q.held, q.collectionEnd = nil, time.Time{}
+	q.version++
+}
+
+func (q *commitQueue) enter(arrival Arrival, now time.Time) bool {
+	q.advance(now)
+	w := q.findWaiter(arrival.User)
+	switch {
+	case w == nil:
+		w = &waiter{}
+		q.waiters = append(q.waiters, w)
+	case arrival.RevocationCount > w.RevocationCount:
+		w.turnCount, w.delegationCount, w.Proposal = min(w.turnCount, 1), 0, nil
+	case w.turnCount >= q.maxTurnCount && w != q.holder:
+		return false
+	}
+	wasDelegating := w.isDelegating()
+	if arrival.Proposal == nil {
+		arrival.Proposal = w.Proposal
+	}
+	w.Arrival = arrival
+	w.requestCount++
+	if q.isCollecting() {
+		q.joinCollection(w, now)
+	}
+	// A holder who has lost a shared turn gets an exclusive one.
+	if w == q.holder && (wasDelegating != w.isDelegating() || !wasDelegating && w.turnCount <= q.sharedTurnCount) {
+		q.grantTurn(w, now)
+	}
+	return true
+}
+
+func (q *commitQueue) poll(user string, now time.Time) Turn {
+	q.advance(now)
+	switch w := q.findWaiter(user); {
+	case w == nil:
+		return Turn{}
+	case q.holder == nil && w.owesProposal:
+		return Turn{SubmitProposal: true}
+	case q.holder == nil:
+		return Turn{PollAt: q.collectionEnd}
+	case w == q.holder && !w.isDelegating():
+		return Turn{ReservedFor: w.deadline.Sub(now), Proposals: q.handOverProposals(w)}
+	case w == q.holder && w.isInvitationDue:
+		w.isInvitationDue = false
+		return Turn{InvitesMember: true, Proposals: q.handOverProposals(nil)}
+	}
+	return Turn{PollAt: q.holder.deadline}
+}
+
+// handOverProposals returns the proposals that committer, which may be nil, should cover.
+func (q *commitQueue) handOverProposals(committer *waiter) (records []*korvelv1.Record) {
+	for _, w := range q.waiters {
+		if w != committer && w.Proposal != nil {
+			q.held.add(w.Proposal)
+			records = append(records, w.Proposal.Record)
+		}
+	}
+	return records
+}
+
+// advance ends what has expired, and starts the next collection or turn.
+func (q *commitQueue) advance(now time.Time) {
+	if q.holder != nil && !now.Before(q.holder.deadline) {
+		q.expireTurn(now)
+	}
+	if q.holder != nil {
+		return
+	}
+	q.removeWaiters(func(w *waiter) bool { return w.requestCount == 0 && !now.Before(w.deadline) })
+	next := q.findFirst(func(w *waiter) bool { return w.requestCount > 0 })
+	if next != nil && !q.isCollecting() {
+		q.startCollection(next, now)
+	}
+	if q.isCollecting() {
+		if now.Before(q.collectionEnd) && q.findFirst(func(w *waiter) bool { return w.owesProposal }) != nil {
+			return
+		}
+		next = q.finishCollection(next)
+	}
+	if next == nil {
+		return
+	}
+	// A waiter who commits anyway carries a delegated proposal as soon as an invited member would.
+	committer := q.findFirst(func(w *waiter) bool { return w.canJoinCollection() && !w.Delegates })
+	if next.isDelegating() && committer != nil {
+		next = committer
+	}
+	q.grantTurn(next, now)
+}
+
+// expireTurn continues a delegation with its next step, and moves any other holder to the end.
+func (q *commitQueue) expireTurn(now time.Time) {
+	expired := q.holder
+	if expired.isDelegating() && expired.requestCount > 0 {
+		q.grantTurn(expired, now)
+		return
+	}
+	q.removeWaiters(func(w *waiter) bool { return w == expired })
+	expired.deadline, q.waiters = expired.deadline.Add(q.positionLifetime), append(q.waiters, expired)
+}
+
+func (q *commitQueue) grantTurn(w *waiter, now time.Time) {
+	q.holder, w.Delegates = w, w.Delegates && w.delegationCount < maxDelegations
+	q.version++
+	if w.isDelegating() {
+		w.deadline = now.Add(baseDelegationTerm + delegationTermPerMember*time.Duration(q.memberCount))
+		w.isInvitationDue = true
+		w.delegationCount++
+		return
+	}
+	memberCount := q.memberCount
+	if w.IsResync {
+		memberCount *= resyncTermFactor
+	}
+	w.deadline = now.Add(min(computeReservationTerm(memberCount, w.turnCount), maxTerm) / q.termDivisor)
+	w.turnCount++
 }

@@ -5,10 +5,13 @@ import "time"
 // repairTermFactor is the first term of a RepairLease in units of a refresh's first reservation.
 const repairTermFactor = 3
 
+// expiryResetDelay is the time after the last term at which a RepairLease forgets the expired ones.
+const expiryResetDelay = 30 * time.Second
+
 // RepairLease selects one device to restore the members whom a malformed commit has locked out of a
 // group. It blocks no request and grants no right, so a holder that does nothing only makes the
 // locked-out devices wait for its term. A user whose term has expired gets no other, and each expiry
-// doubles the next term. Like [Schedule], it is soft state of the leader, and the caller serializes
+// doubles the next term. Like [CommitScheduler], it is soft state of the leader, and the caller serializes
 // its methods.
 type RepairLease struct {
 	// deviceKey is empty while no device holds the lease.
@@ -43,7 +46,7 @@ func (l *RepairLease) IsIdle(now time.Time) bool {
 }
 
 func (l *RepairLease) expireHolder(now time.Time) {
-	if !now.Before(l.deadline.Add(quotaResetDelay)) {
+	if !now.Before(l.deadline.Add(expiryResetDelay)) {
 		*l = RepairLease{}
 	} else if l.deviceKey != "" && !now.Before(l.deadline) {
 		if l.expiredUsers == nil {

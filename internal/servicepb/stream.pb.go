@@ -797,6 +797,8 @@ type MemberPushRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Update        *v1.GroupUpdate        `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
 	ExcludedUsers []string               `protobuf:"bytes,2,rep,name=excluded_users,json=excludedUsers,proto3" json:"excluded_users,omitempty"`
+	// If it is not empty, only these users are eligible.
+	IncludedUsers []string `protobuf:"bytes,3,rep,name=included_users,json=includedUsers,proto3" json:"included_users,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +843,13 @@ func (x *MemberPushRequest) GetUpdate() *v1.GroupUpdate {
 func (x *MemberPushRequest) GetExcludedUsers() []string {
 	if x != nil {
 		return x.ExcludedUsers
+	}
+	return nil
+}
+
+func (x *MemberPushRequest) GetIncludedUsers() []string {
+	if x != nil {
+		return x.IncludedUsers
 	}
 	return nil
 }
@@ -900,10 +909,11 @@ const file_internal_servicepb_stream_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x01 \x03(\fR\bgroupIds\"3\n" +
 	"\x10ConnectedDevices\x12\x1f\n" +
 	"\vdevice_keys\x18\x01 \x03(\fR\n" +
-	"deviceKeys\"j\n" +
+	"deviceKeys\"\x91\x01\n" +
 	"\x11MemberPushRequest\x12.\n" +
 	"\x06update\x18\x01 \x01(\v2\x16.korvel.v1.GroupUpdateR\x06update\x12%\n" +
-	"\x0eexcluded_users\x18\x02 \x03(\tR\rexcludedUsersB*Z(korvel.example/korvel/internal/servicepbb\x06proto3"
+	"\x0eexcluded_users\x18\x02 \x03(\tR\rexcludedUsers\x12%\n" +
+	"\x0eincluded_users\x18\x03 \x03(\tR\rincludedUsersB*Z(korvel.example/korvel/internal/servicepbb\x06proto3"
 
 var (
 	file_internal_servicepb_stream_proto_rawDescOnce sync.Once

@@ -368,6 +368,11 @@ func (m *MemberPushRequest) CloneVT() *MemberPushRequest {
 		copy(tmpContainer, rhs)
 		r.ExcludedUsers = tmpContainer
 	}
+	if rhs := m.IncludedUsers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.IncludedUsers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1110,6 +1115,15 @@ func (m *MemberPushRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IncludedUsers) > 0 {
+		for iNdEx := len(m.IncludedUsers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.IncludedUsers[iNdEx])
+			copy(dAtA[i:], m.IncludedUsers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IncludedUsers[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.ExcludedUsers) > 0 {
 		for iNdEx := len(m.ExcludedUsers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ExcludedUsers[iNdEx])
@@ -1435,6 +1449,12 @@ func (m *MemberPushRequest) SizeVT() (n int) {
 	}
 	if len(m.ExcludedUsers) > 0 {
 		for _, s := range m.ExcludedUsers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.IncludedUsers) > 0 {
+		for _, s := range m.IncludedUsers {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3116,6 +3136,38 @@ func (m *MemberPushRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ExcludedUsers = append(m.ExcludedUsers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludedUsers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IncludedUsers = append(m.IncludedUsers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -3,16 +3,12 @@ package groupservice
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"time"
 
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouppb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
-
-// blockedRetryMilliseconds is the retry delay of a commit that yields to a reservation.
-const blockedRetryMilliseconds = 100
 
 // handshakeCall is a commit or an Update proposal. Its methods are called with the group's lock held,
 // except those that run inside runUnlocked.
@@ -21,18 +17,23 @@ type handshakeCall struct {
 	coordinator   *coordinator
 	handshake     *group.Handshake
 	afterSequence uint64
+	// The request's flags.
+	canPropose, delegates, isInvited bool
 
 	// The state that readRows read last, and the coordinator's lockCount for which it is current.
 	readLockCount   uint64
 	epoch           uint64
 	memberCount     int
 	hasStaleLeaves  bool
+	isSenderStale   bool
 	member          *grouppb.Member
 	removals        []*grouppb.Removal
 	appliedSequence uint64
 
-	// ordinaryTurn is set once the request has waited in the group's CommitQueue.
+	// ordinaryTurn is set once the request has waited in the ordinary class.
 	ordinaryTurn *group.Turn
+	// carriesRefresh is set for a commit that covers another user's refresh.
+	carriesRefresh bool
 
 	// The result of validating a commit or a proposal.
 	admission *group.Admission
@@ -47,6 +48,7 @@ func (c *handshakeCall) readRows() error {
 	err := c.readSnapshot(func(view *group.View) error {
 		row := view.GetGroup(c.id)
 		c.epoch, c.memberCount, c.hasStaleLeaves = row.GetEpoch(), int(row.GetMemberCount()), row.GetStaleLeafCount() > 0
+		c.isSenderStale = view.HasStaleLeaf(c.id, row, c.caller.User)
 		if c.member = view.GetMember(c.id, c.caller.User); c.epoch == c.handshake.Epoch {
 			c.removals = view.ListRemovals(c.id, row)
 		} else if c.handshake.IsCommit() {
@@ -84,6 +86,7 @@ func (c *call) submitCommit(request *korvelv1.CommitRequest) (*korvelv1.CommitRe
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
 	h := &handshakeCall{call: c, coordinator: coordinator, handshake: handshake, afterSequence: request.AfterSequence}
+	h.canPropose, h.isInvited = request.CanPropose, request.Invited
 	err = h.tryCommit()
 	isEpochOpen, mayHaveIntents := h.member != nil && h.epoch == handshake.Epoch, h.admission != nil
 	if isRefusal(err) && (isEpochOpen || mayHaveIntents) {
@@ -92,8 +95,8 @@ func (c *call) submitCommit(request *korvelv1.CommitRequest) (*korvelv1.CommitRe
 			return refusal
 		})
 	}
-	if !errors.Is(err, group.ErrConflict) {
-		coordinator.queue.RemoveUser(c.caller.User)
+	if !errors.Is(err, group.ErrConflict) && !h.isInvited {
+		coordinator.scheduler.RemoveOrdinaryWaiter(c.caller.User)
 	}
 	if h.appliedSequence != 0 {
 		return &korvelv1.CommitResponse{Sequence: h.appliedSequence}, nil
@@ -111,9 +114,7 @@ func (c *handshakeCall) tryCommit() error {
 		return err
 	}
 	var devices map[string][]*korvelv1.Device
-	held := group.HeldProposals{}
-	maps.Copy(held, c.coordinator.schedule.Held)
-	maps.Copy(held, c.coordinator.queue.Held)
+	held := c.coordinator.scheduler.CopyHeldProposals()
 	err := c.coordinator.runUnlocked(func() (err error) {
 		if err = c.admitCommit(held); err == nil {
 			devices, err = c.consultAccounts()
@@ -137,11 +138,17 @@ func (c *handshakeCall) acquireTurn() error {
 	if err := c.checkTurn(); err != nil {
 		return err
 	}
-	if err := c.yieldToRefreshes(); err != nil || !c.coordinator.queue.Excludes(c.caller.User, time.Now()) {
-		return err
-	}
-	if _, isRefresh := c.findRefresher(); isRefresh {
+	c.carriesRefresh = c.coordinator.scheduler.CarriesRefresh(c.handshake)
+	switch {
+	case c.isSenderStale && !c.isRefresh():
+		return newStaleLeafError(c.caller.User)
+	case c.isUrgent():
 		return nil
+	case c.isInvited && !c.coordinator.scheduler.IsIdle(time.Now()): // It only fills the tree, and yields to all.
+		return group.ErrConflict
+	}
+	if err := c.yieldToRefreshes(); err != nil || !c.isBlockedBy(group.ClassOrdinary) {
+		return err
 	}
 	turn := c.awaitOrdinaryTurn()
 	if err := c.checkTurn(); err != nil || turn.ReservedFor > 0 {
@@ -153,14 +160,18 @@ func (c *handshakeCall) acquireTurn() error {
 // awaitOrdinaryTurn waits only in its first call.
 func (c *handshakeCall) awaitOrdinaryTurn() group.Turn {
 	if c.ordinaryTurn == nil {
-		c.ordinaryTurn = new(c.coordinator.awaitOrdinaryTurn(c.ctx, c.handshake, c.proposal, c.memberCount))
+		c.ordinaryTurn = new(c.awaitTurn(c.coordinator, c.buildArrival(), c.memberCount))
 	}
 	return *c.ordinaryTurn
 }
 
+func (c *handshakeCall) isBlockedBy(class group.Class) bool {
+	return c.coordinator.scheduler.Blocks(class, c.handshake, time.Now())
+}
+
 func (c *handshakeCall) checkTurn() error {
 	err := c.readGroup()
-	if err == nil && c.coordinator.schedule.Blocks(c.caller.User, time.Now()) {
+	if err == nil && c.isBlockedBy(group.ClassRefresh) {
 		return group.ErrConflict
 	}
 	return err
@@ -182,7 +193,7 @@ func (c *handshakeCall) admitCommit(held group.HeldProposals) error {
 // validateInEpoch runs validate on a worker, unless the epoch ends while it is queued.
 func (c *handshakeCall) validateInEpoch(validate func(*group.Epoch) error) error {
 	workers := c.ordinaryWorkers
-	if _, isRefresh := c.findRefresher(); isRefresh {
+	if c.isUrgent() {
 		workers = c.refreshWorkers
 	}
 	return workers.runTask(func() error {
@@ -197,12 +208,13 @@ func (c *handshakeCall) validateInEpoch(validate func(*group.Epoch) error) error
 	})
 }
 
-func (c *handshakeCall) findRefresher() (group.Refresher, bool) {
-	if c.member.State == korvelv1.Membership_REMOVED {
-		return group.Refresher{}, false
-	}
-	return c.admitter.FindRefresher(c.handshake, c.member.RevocationCount)
+// isRefresh reports whether the handshake raises the revocation count of its sender's leaf.
+func (c *handshakeCall) isRefresh() bool {
+	return c.member.State != korvelv1.Membership_REMOVED && c.admitter.IsRefresh(c.handshake, c.member.RevocationCount)
 }
+
+// isUrgent reports whether the handshake refreshes any user's leaf.
+func (c *handshakeCall) isUrgent() bool { return c.carriesRefresh || c.isRefresh() }
 
 // consultAccounts records the commit's joins (I5) and returns the devices of the leaving users
 // whom the commit affects.
@@ -228,8 +240,8 @@ func (c *handshakeCall) appendCommit() error {
 	}
 	if err == nil {
 		c.coordinator.epoch++
-		c.coordinator.schedule.EndEpoch(c.admission.Command.Changes)
-		c.coordinator.queue.EndEpoch(c.admission.Proposers)
+		c.coordinator.scheduler.EndEpoch(c.admission.Command.Changes, c.admission.Proposers)
+		c.queueTreeFill()
 	}
 	return err
 }
@@ -264,6 +276,7 @@ func (c *call) submitUpdate(request *korvelv1.ProposeUpdateRequest) (*korvelv1.C
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
 	h := &handshakeCall{call: c, coordinator: coordinator, handshake: handshake, afterSequence: request.AfterSequence}
+	h.canPropose, h.delegates = true, request.Delegate
 	if err = h.readGroup(); err == nil {
 		err = coordinator.runUnlocked(func() error {
 			return h.validateInEpoch(func(epoch *group.Epoch) (err error) {
@@ -273,57 +286,6 @@ func (c *call) submitUpdate(request *korvelv1.ProposeUpdateRequest) (*korvelv1.C
 		})
 	}
 	return h.answerConflict(err)
-}
-
-// answerConflict tells the sender how to make its next attempt. A refresh first waits for its turn.
-// An error other than group.ErrConflict is returned as it is.
-func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, error) {
-	isConflict := func(err error) bool { return err == nil || errors.Is(err, group.ErrConflict) }
-	if isConflict(err) && c.epoch != c.coordinator.epoch {
-		err = c.readGroup() // A sibling may have refreshed the leaf while the lock was released.
-	}
-	if !isConflict(err) {
-		return nil, err
-	}
-	if c.handshake.Epoch != c.epoch {
-		c.proposal = nil
-	}
-	var turn group.Turn
-	if refresher, isRefresh := c.findRefresher(); isRefresh {
-		arrival := group.Arrival{Refresher: refresher, Proposal: c.proposal, IsExternal: c.handshake.IsExternal()}
-		arrival.IsCurrentCommit = c.handshake.Epoch == c.epoch && c.handshake.IsCommit()
-		turn = c.coordinator.awaitTurn(c.ctx, arrival, c.memberCount)
-	} else if c.expectsRetry() && !c.coordinator.schedule.Blocks(c.caller.User, time.Now()) {
-		turn = c.awaitOrdinaryTurn()
-	}
-	var missed *korvelv1.FetchResponse
-	turnEpoch := c.coordinator.epoch
-	if err := c.coordinator.runUnlocked(func() (err error) {
-		missed, err = c.fetchReplay(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true})
-		return err
-	}); err != nil {
-		return nil, err
-	}
-	conflict := &korvelv1.Conflict{Epoch: missed.Epoch, HeadSequence: missed.HeadSequence, Records: missed.Records}
-	if conflict.Epoch != turnEpoch {
-		turn = group.Turn{SubmitProposal: turn.SubmitProposal}
-	}
-	conflict.ReservedMs, conflict.Proposals, conflict.SubmitProposal = roundUpMilliseconds(turn.ReservedFor), turn.Proposals, turn.SubmitProposal
-	if !turn.SubmitProposal && turn.ReservedFor == 0 && c.coordinator.schedule.Blocks(c.caller.User, time.Now()) {
-		conflict.RetryAfterMs = blockedRetryMilliseconds
-	}
-	return &korvelv1.CommitResponse{Conflict: conflict}, nil
-}
-
-// expectsRetry is false for a commit that a sibling's refresh or the user's removal has overtaken, and
-// for a proposal that a commit has covered.
-func (c *handshakeCall) expectsRetry() bool {
-	isPending := c.handshake.IsCommit() || c.coordinator.queue.HasUser(c.caller.User)
-	return isPending && c.member.State != korvelv1.Membership_REMOVED && c.member.Sequence <= c.afterSequence
-}
-
-func roundUpMilliseconds(duration time.Duration) uint32 {
-	return uint32((duration + time.Millisecond - 1) / time.Millisecond)
 }
 
 func (c *call) createGroup(request *korvelv1.CreateGroupRequest) (*korvelv1.CommitResponse, error) {

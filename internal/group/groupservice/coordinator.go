@@ -20,11 +20,10 @@ const (
 // for the one proposal that changes the group, and for no other wait.
 type coordinator struct {
 	sync.Mutex
-	schedule    group.Schedule
-	queue       group.CommitQueue
+	scheduler   group.CommitScheduler
 	repairLease group.RepairLease
 	sealWait    group.SealWait
-	// epoch is the one that schedule refers to.
+	// epoch is the one that scheduler refers to.
 	epoch uint64
 	// changed, if not nil, is closed once getVersion differs from version.
 	changed chan struct{}
@@ -54,7 +53,7 @@ func (c *coordinator) runUnlocked(task func() error) error {
 }
 
 func (c *coordinator) getVersion() uint64 {
-	return c.schedule.Version + c.queue.Version + c.sealWait.Version
+	return c.scheduler.GetVersion() + c.sealWait.Version
 }
 
 func (c *coordinator) wakeWaiters() {
@@ -68,43 +67,8 @@ func (c *coordinator) wakeWaiters() {
 func (c *coordinator) observeEpoch(epoch uint64) {
 	if c.epoch != epoch {
 		c.epoch = epoch
-		c.schedule.EndEpoch(nil)
-		c.queue.EndEpoch(nil)
+		c.scheduler.EndEpoch(nil, nil)
 	}
-}
-
-// awaitTurn queues a refresh and waits for its turn. After maxWaitTime it returns the turn that
-// brings the device back at the lowest cost.
-func (c *coordinator) awaitTurn(ctx context.Context, arrival group.Arrival, memberCount int) group.Turn {
-	if !c.schedule.Enter(arrival, memberCount, time.Now()) {
-		return group.Turn{}
-	}
-	return c.pollTurn(ctx, &c.schedule, arrival.User, group.Turn{SubmitProposal: true})
-}
-
-// awaitOrdinaryTurn queues a request that is no refresh and waits for its turn, for at most maxWaitTime.
-func (c *coordinator) awaitOrdinaryTurn(ctx context.Context, request *group.Handshake, proposal *group.HeldProposal, memberCount int) group.Turn {
-	c.queue.Enter(request, proposal, memberCount, time.Now())
-	return c.pollTurn(ctx, &c.queue, request.User, group.Turn{})
-}
-
-type turnQueue interface {
-	Poll(user string, now time.Time) group.Turn
-	Exit(user string, now time.Time)
-}
-
-// pollTurn waits with the lock released, for a request that has entered queue.
-func (c *coordinator) pollTurn(ctx context.Context, queue turnQueue, user string, timeoutTurn group.Turn) group.Turn {
-	defer func() { queue.Exit(user, time.Now()) }()
-	start := time.Now()
-	for now := start; now.Sub(start) < maxWaitTime && ctx.Err() == nil; now = time.Now() {
-		turn := queue.Poll(user, now)
-		if turn.PollAt.IsZero() {
-			return turn
-		}
-		c.waitForChange(ctx, min(turn.PollAt.Sub(now), maxWaitTime-now.Sub(start)))
-	}
-	return timeoutTurn
 }
 
 func (c *coordinator) waitForChange(ctx context.Context, timeout time.Duration) {
@@ -153,8 +117,7 @@ func (s *coordinatorSet) lockGroup(id group.ID) (_ *coordinator, unlock func()) 
 
 func isUnused(_ group.ID, c *coordinator) bool {
 	now := time.Now()
-	return c.referenceCount == 0 && c.schedule.IsIdle(now) && c.queue.IsIdle(now) && c.repairLease.IsIdle(now) &&
-		c.sealWait.IsIdle(now)
+	return c.referenceCount == 0 && c.scheduler.IsIdle(now) && c.repairLease.IsIdle(now) && c.sealWait.IsIdle(now)
 }
 
 func (s *coordinatorSet) runCleanup(ctx context.Context) {

@@ -15,11 +15,10 @@ func (c *handshakeCall) checkDiskSpace(admission *group.Admission) error {
 	if err == nil {
 		return nil
 	}
-	_, isRefresh := c.findRefresher()
 	endsAccess := slices.ContainsFunc(admission.Command.Changes, func(change *grouppb.MemberChange) bool {
 		return change.JoinKind == korvelv1.GetJoinResponse_UNSPECIFIED
 	})
-	if isRefresh || c.member.State == korvelv1.Membership_EVICTED || endsAccess && len(admission.Command.WelcomeParts) == 0 {
+	if c.isRefresh() || c.member.State == korvelv1.Membership_EVICTED || endsAccess && len(admission.Command.WelcomeParts) == 0 {
 		return nil
 	}
 	return err

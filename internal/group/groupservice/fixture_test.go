@@ -119,6 +119,7 @@ type fixture struct {
 	id        group.ID
 	members   []*grouptest.Member
 	isDeposed atomic.Bool
+	gateway   gatewayStub
 	// onMessageProposal, if set, runs once before a message enters the log.
 	onMessageProposal atomic.Pointer[func()]
 	events            []*servicepb.GroupEvent
@@ -142,7 +143,8 @@ func runWithGroup(t *testing.T, memberCount int, test func(*fixture)) {
 		}}
 		factory := NewFactory(Config{
 			IssuerKeys: f.authority.IssuerKeys, SenderKey: f.authority.SenderKey, Retention: testRetention,
-			SegmentAge: testSegmentAge,
+			SegmentAge:      testSegmentAge,
+			PushToOneMember: f.gateway.pushToOneMember,
 			Publish: func(_ shard.ID, events []*servicepb.GroupEvent) {
 				for _, event := range events {
 					f.events = append(f.events, event.CloneVT())

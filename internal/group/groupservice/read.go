@@ -176,8 +176,8 @@ func (c *call) reserveForResync() (group.Turn, error) {
 	if err != nil || member.RevocationCount >= c.caller.RevocationCount {
 		return group.Turn{}, err
 	}
-	refresher := group.Refresher{User: c.caller.User, RevocationCount: c.caller.RevocationCount}
-	return coordinator.awaitTurn(c.ctx, group.Arrival{Refresher: refresher, IsExternal: true}, memberCount), nil
+	arrival := group.Arrival{User: c.caller.User, Class: group.ClassRefresh, RevocationCount: c.caller.RevocationCount, IsResync: true}
+	return c.awaitTurn(coordinator, arrival, memberCount), nil
 }
 
 func (s *service) getHeads(ctx context.Context, request *servicepb.HeadsRequest) (*servicepb.HeadsResponse, error) {

@@ -51,12 +51,9 @@ func (f *fixture) refreshAllLeaves(getRoundTrip func(index int) time.Duration, c
 	}
 	refreshes.Wait()
 	elapsed := time.Since(start)
-	f.syncMembers(f.members...)
+	f.requireAgreement()
 	for _, member := range f.members {
 		f.requireMembership(member, korvelv1.Membership_MEMBER, 1)
-		if !bytes.Equal(member.Group.EpochAuthenticator(), f.members[0].Group.EpochAuthenticator()) {
-			f.Fatalf("%s has diverged", member.User)
-		}
 	}
 	f.Logf("%d refreshes took %v and %d epochs", len(f.members), elapsed, f.members[0].Group.Epoch()-1)
 	return elapsed

@@ -21,8 +21,13 @@ func (s *service) sealGroups(ctx context.Context, request *servicepb.SealRequest
 			return nil, err
 		}
 	}
+	s.fillBudget.pauseFor(fillPauseAfterSeal)
 	_, err := s.proposeCommand(ctx, &grouppb.Command{Body: &grouppb.Command_Seal{Seal: request}})
 	return &servicepb.Empty{}, err
+}
+
+func newStaleLeafError(user string) error {
+	return korvelv1.Errorf(korvelv1.Error_STALE_CREDENTIAL, "the leaf of user %q is stale: refresh it", user)
 }
 
 // sealState is what a member who wants to send must wait for.
@@ -39,7 +44,7 @@ func (c *call) readSealState() (state sealState, err error) {
 			return group.NewNotMemberError(c.id, c.caller.User)
 		}
 		if view.HasStaleLeaf(c.id, row, c.caller.User) {
-			return korvelv1.Errorf(korvelv1.Error_STALE_CREDENTIAL, "the leaf of user %q is stale: refresh it", c.caller.User)
+			return newStaleLeafError(c.caller.User)
 		}
 		if state.isSealed = group.IsSealed(row); state.isSealed {
 			state.awaitedUsers = slices.DeleteFunc(view.ListStaleUsers(c.id), func(user string) bool {
@@ -147,9 +152,6 @@ func (c *call) evictStaleLeaf(user string) error {
 // on one of them. The refresh then wins its epoch at the first attempt.
 func (c *handshakeCall) yieldToRefreshes() error {
 	if !c.hasStaleLeaves || c.handshake.MayReplaceLeaves() {
-		return nil
-	}
-	if _, isRefresh := c.findRefresher(); isRefresh {
 		return nil
 	}
 	state, err := c.waitForRefreshes(c.coordinator, maxWaitTime/2, false)

@@ -37,6 +37,9 @@ type Config struct {
 	SenderKey ed25519.PrivateKey
 	// Publish receives new records on the leader, in log order. It must not block or retain them.
 	Publish func(shard.ID, []*servicepb.GroupEvent)
+	// PushToOneMember pushes an update to one connected device, and returns its user. The default, "", means
+	// that there is none.
+	PushToOneMember func(context.Context, shard.ID, *servicepb.MemberPushRequest) (user string)
 	// Retention is the minimum time for which a record is kept.
 	Retention time.Duration
 	// SegmentAge is the minimum age at which a record moves from the replicated state to a segment.
@@ -61,6 +64,7 @@ type node struct {
 	// Refreshes have their own workers, so that they never queue behind other work.
 	refreshWorkers, ordinaryWorkers, scanWorkers, headWorkers workerLimit
 	fetchQueue                                                *fetchQueue
+	fillBudget                                                fillBudget
 }
 
 type service struct {
@@ -70,6 +74,7 @@ type service struct {
 	router       shard.Router
 	coordinators coordinatorSet
 	outbox       atomic.Pointer[outbox]
+	fillQueue    fillQueue
 	// leadershipStart is nil on a follower.
 	leadershipStart atomic.Pointer[time.Time]
 	events          group.EventBuffer
@@ -81,6 +86,9 @@ func NewFactory(config Config) shard.ServiceFactory {
 	config.SegmentAge = cmp.Or(config.SegmentAge, DefaultSegmentAge)
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.PushToOneMember == nil {
+		config.PushToOneMember = func(context.Context, shard.ID, *servicepb.MemberPushRequest) string { return "" }
+	}
 	shared := &node{
 		config: config, replicaCount: new(atomic.Int64), admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
 		epochs:         &epochCache{entries: group.NewCache[*group.Epoch](config.getTreeCacheBytes())},
@@ -88,7 +96,9 @@ func NewFactory(config Config) shard.ServiceFactory {
 		ordinaryWorkers: newWorkerLimit(ordinaryQueueTimeout), scanWorkers: newWorkerLimit(ordinaryQueueTimeout),
 	}
 	return func(replica shard.Replica, router shard.Router) shard.Service {
-		return &service{node: shared, Machine: shared.newMachine(), replica: replica, router: router}
+		s := &service{node: shared, Machine: shared.newMachine(), replica: replica, router: router}
+		s.fillQueue.groups = make(chan group.ID, maxQueuedFills)
+		return s
 	}
 }
 
@@ -143,6 +153,7 @@ func (s *service) RunLeader(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.runRetention(ctx) })
 	tasks.Go(func() { s.runArchiver(ctx) })
+	tasks.Go(func() { s.runTreeFill(ctx) })
 	tasks.Go(func() { s.coordinators.runCleanup(ctx) })
 	s.runOutbox(ctx)
 	tasks.Wait()

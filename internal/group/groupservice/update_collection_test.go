@@ -1,7 +1,6 @@
 package groupservice
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"testing"
@@ -33,12 +32,7 @@ func TestWaitingUpdatesShareACommit(t *testing.T) {
 			if latency := f.startUpdates(f.members, roundTrip, 10*roundTrip)(); latency > 8*roundTrip {
 				f.Errorf("an update took %v of virtual time, expected at most 8 round trips of %v", latency, roundTrip)
 			}
-			f.syncMembers(f.members...)
-			for _, member := range f.members {
-				if !bytes.Equal(member.Group.EpochAuthenticator(), f.members[0].Group.EpochAuthenticator()) {
-					f.Fatalf("%s has diverged", member.User)
-				}
-			}
+			f.requireAgreement()
 		})
 	}
 }

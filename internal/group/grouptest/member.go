@@ -128,7 +128,15 @@ func (m *Member) stageCommit(result *mls.CommitResult) *korvelv1.CommitRequest {
 
 // BuildUpdate returns an Update proposal.
 func (m *Member) BuildUpdate() *korvelv1.ProposeUpdateRequest {
-	result := Must(m.Group.ProposeUpdate(m.Leaf, mls.ProposalOptions{}))
+	return m.stageUpdate(Must(m.Group.ProposeUpdate(m.Leaf, mls.ProposalOptions{})))
+}
+
+// BuildUpdateAhead returns an Update proposal for a later epoch.
+func (m *Member) BuildUpdateAhead(context *mls.GroupContext) *korvelv1.ProposeUpdateRequest {
+	return m.stageUpdate(Must(m.Group.ProposeUpdateAhead(context, m.Leaf)))
+}
+
+func (m *Member) stageUpdate(result *mls.ProposalResult) *korvelv1.ProposeUpdateRequest {
 	m.updateSecrets[string(result.Secrets.EncryptionKey.Public)] = result.Secrets
 	return &korvelv1.ProposeUpdateRequest{Proposal: result.Message.Marshal(), AfterSequence: m.Cursor}
 }

@@ -1,0 +1,127 @@
+package groupservice
+
+import (
+	"errors"
+	"time"
+
+	"korvel.example/korvel/internal/group"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// blockedRetryMilliseconds is the retry delay of a commit that yields to a reservation.
+const blockedRetryMilliseconds = 100
+
+// answerConflict waits for the sender's turn and tells it how to make its next attempt. An error other
+// than group.ErrConflict is returned as it is.
+func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, error) {
+	if err != nil && !errors.Is(err, group.ErrConflict) {
+		return nil, err
+	}
+	if err := c.catchUp(); err != nil {
+		return nil, err
+	}
+	if c.isInvited {
+		return &korvelv1.CommitResponse{Conflict: &korvelv1.Conflict{Epoch: c.epoch}}, nil
+	}
+	var turn group.Turn
+	if c.isRefresh() {
+		turn = c.awaitTurn(c.coordinator, c.buildArrival(), c.memberCount)
+	} else if !c.delegates && c.expectsRetry() && !c.isBlockedBy(group.ClassRefresh) {
+		turn = c.awaitOrdinaryTurn()
+	}
+	if c.delegates {
+		if err := c.catchUp(); err != nil {
+			return nil, err
+		}
+		if c.member.State == korvelv1.Membership_MEMBER && c.member.RevocationCount >= c.handshake.GetClaimedCount() {
+			return &korvelv1.CommitResponse{Sequence: c.member.Sequence}, nil
+		}
+	}
+	conflict, err := c.buildConflict(turn)
+	return &korvelv1.CommitResponse{Conflict: conflict}, err
+}
+
+// catchUp reads the group again if its epoch has ended while the lock was released.
+func (c *handshakeCall) catchUp() error {
+	if c.epoch == c.coordinator.epoch {
+		return nil
+	}
+	if err := c.readGroup(); !errors.Is(err, group.ErrConflict) {
+		return err
+	}
+	return nil
+}
+
+func (c *handshakeCall) buildArrival() group.Arrival {
+	arrival := group.Arrival{User: c.caller.User, Class: group.ClassOrdinary, CanPropose: c.canPropose}
+	if c.handshake.Epoch == c.epoch {
+		arrival.IsCurrent, arrival.Proposal = true, c.proposal
+	}
+	if c.isRefresh() {
+		arrival.Class, arrival.RevocationCount, arrival.Delegates = group.ClassRefresh, c.handshake.GetClaimedCount(), c.delegates
+		arrival.IsResync, arrival.CanPropose = c.handshake.IsExternal(), !c.handshake.IsExternal()
+	}
+	return arrival
+}
+
+// expectsRetry is false for a commit that a sibling's refresh or the user's removal has overtaken, and
+// for a proposal that a commit has covered.
+func (c *handshakeCall) expectsRetry() bool {
+	isPending := c.handshake.IsCommit() || c.coordinator.scheduler.HasOrdinaryWaiter(c.caller.User)
+	return isPending && c.member.State != korvelv1.Membership_REMOVED && c.member.Sequence <= c.afterSequence
+}
+
+func (c *handshakeCall) buildConflict(turn group.Turn) (conflict *korvelv1.Conflict, err error) {
+	turnEpoch := c.coordinator.epoch
+	// A delegating sender with the turn for its own proposal's epoch must commit, and needs the records.
+	canSignAhead := c.delegates && c.handshake.Epoch < turnEpoch && c.member.State == korvelv1.Membership_MEMBER
+	err = c.coordinator.runUnlocked(func() (err error) {
+		if canSignAhead {
+			if conflict, err = c.readSigningContext(); conflict != nil || err != nil {
+				return err
+			}
+		}
+		missed, err := c.fetchReplay(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true})
+		conflict = &korvelv1.Conflict{Epoch: missed.GetEpoch(), HeadSequence: missed.GetHeadSequence(), Records: missed.GetRecords()}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if conflict.Epoch != turnEpoch {
+		turn = group.Turn{SubmitProposal: turn.SubmitProposal}
+	}
+	conflict.ReservedMs, conflict.Proposals, conflict.SubmitProposal = roundUpMilliseconds(turn.ReservedFor), turn.Proposals, turn.SubmitProposal
+	if !turn.SubmitProposal && turn.ReservedFor == 0 && c.isBlockedBy(group.ClassRefresh) {
+		conflict.RetryAfterMs = blockedRetryMilliseconds
+	}
+	return conflict, nil
+}
+
+// readSigningContext returns what a sender that is behind needs to propose without a replay. It returns
+// nil if the sender could not replay afterwards, and would lose the messages that follow its refresh.
+func (c *handshakeCall) readSigningContext() (conflict *korvelv1.Conflict, err error) {
+	err = c.runRead(func() error {
+		backlog, err := c.fetchRecords(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, MaxBytes: 1, OnlyIfComplete: true})
+		if err != nil || backlog.FirstSequence != c.afterSequence+1 {
+			return err
+		}
+		epoch, err := c.loadEpoch(backlog.Epoch)
+		if err != nil {
+			return err
+		}
+		_, leaf, err := epoch.Public.Tree().FindLeaf([]byte(c.caller.User))
+		if leaf != nil {
+			conflict = &korvelv1.Conflict{
+				Epoch: backlog.Epoch, HeadSequence: backlog.HeadSequence,
+				GroupContext: epoch.Public.Context().Marshal(), LeafKey: leaf.EncryptionKey,
+			}
+		}
+		return err
+	})
+	return conflict, err
+}
+
+func roundUpMilliseconds(duration time.Duration) uint32 {
+	return uint32((duration + time.Millisecond - 1) / time.Millisecond)
+}

@@ -1,0 +1,48 @@
+package groupservice
+
+import (
+	"time"
+
+	"korvel.example/korvel/internal/group"
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// awaitTurn queues a request and waits, with the lock released, for its turn. After maxWaitTime it
+// returns the turn that brings the device back at the lowest cost.
+func (c *call) awaitTurn(coordinator *coordinator, arrival group.Arrival, memberCount int) group.Turn {
+	scheduler, start := &coordinator.scheduler, time.Now()
+	if !scheduler.Enter(arrival, memberCount, start) {
+		return group.Turn{}
+	}
+	defer func() { scheduler.Exit(arrival, time.Now()) }()
+	var invitedUsers []string
+	for now := start; now.Sub(start) < maxWaitTime && c.ctx.Err() == nil; now = time.Now() {
+		switch turn := scheduler.Poll(arrival, now); {
+		case turn.InvitesMember:
+			user := c.inviteCommitter(coordinator, turn.Proposals, invitedUsers)
+			invitedUsers = append(invitedUsers, user)
+			if user == "" {
+				scheduler.AbandonDelegation(arrival.User, time.Now())
+			}
+		case turn.PollAt.IsZero():
+			return turn
+		default:
+			coordinator.waitForChange(c.ctx, min(turn.PollAt.Sub(now), maxWaitTime-now.Sub(start)))
+		}
+	}
+	return group.Turn{SubmitProposal: arrival.Class == group.ClassRefresh}
+}
+
+// inviteCommitter asks one connected member to commit proposals. It returns that user, or "" if there is none.
+func (c *call) inviteCommitter(coordinator *coordinator, proposals []*korvelv1.Record, excludedUsers []string) string {
+	invitation := &korvelv1.CommitInvitation{Epoch: coordinator.epoch, Proposals: proposals}
+	coordinator.Unlock()
+	defer coordinator.Lock()
+	request := &servicepb.MemberPushRequest{Update: &korvelv1.GroupUpdate{GroupId: c.id[:], CommitInvitation: invitation}}
+	request.ExcludedUsers = append(request.ExcludedUsers, excludedUsers...)
+	for _, proposal := range proposals {
+		request.ExcludedUsers = append(request.ExcludedUsers, proposal.User)
+	}
+	return c.config.PushToOneMember(c.ctx, c.replica.ShardID(), request)
+}
