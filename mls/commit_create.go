@@ -1,8 +1,10 @@
 package mls
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // CommitOptions describes a commit. The zero value updates the committer's keys.
@@ -25,6 +27,8 @@ type CommitOptions struct {
 	Welcome GroupInfoOptions
 	// OmitGroupInfo leaves CommitResult.GroupInfo nil.
 	OmitGroupInfo bool
+	// Now is the time at which the added KeyPackages must be valid. The default is Config.Now.
+	Now time.Time
 }
 
 // CommitResult is a commit that is ready to be sent.
@@ -123,8 +127,9 @@ func (b *commitBuilder) collectProposals() error {
 	if err != nil {
 		return fmt.Errorf("CommitOptions.References: %w", err)
 	}
+	now := cmp.Or(b.options.Now, g.config.readClock())
 	for _, proposal := range b.options.Proposals {
-		if err := checkOwnProposal(g.config, proposal); err != nil {
+		if err := checkOwnProposal(proposal, now); err != nil {
 			return err
 		}
 		proposals = append(proposals, VerifiedProposal{Proposal: proposal, Sender: g.ownSender()})

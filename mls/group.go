@@ -2,6 +2,7 @@ package mls
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"korvel.example/korvel/mls/ciphersuite"
@@ -35,6 +36,7 @@ type CreateOptions struct {
 // CreateGroup creates a group with one member (RFC 9420 section 11).
 func CreateGroup(config *Config, options CreateOptions) (*Group, error) {
 	config, suite := config.orDefault(), options.Suite
+	options.Leaf.Lifetime = cmp.Or(options.Leaf.Lifetime, NewLifetime(config.readClock(), DefaultLifetime))
 	leaf, err := newOwnLeaf(suite, options.Leaf, LeafSourceKeyPackage)
 	if err != nil {
 		return nil, err

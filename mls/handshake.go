@@ -2,6 +2,7 @@ package mls
 
 import (
 	"fmt"
+	"time"
 
 	"korvel.example/korvel/mls/ciphersuite"
 )
@@ -96,7 +97,7 @@ type ProposalResult struct {
 
 // Propose signs proposal. Use [Group.ProposeUpdate] for an Update.
 func (g *Group) Propose(proposal *Proposal, options ProposalOptions) (*ProposalResult, error) {
-	if err := checkOwnProposal(g.config, proposal); err != nil {
+	if err := checkOwnProposal(proposal, g.config.readClock()); err != nil {
 		return nil, err
 	}
 	if err := g.public.checkActive(); err != nil {
@@ -113,12 +114,12 @@ func (g *Group) Propose(proposal *Proposal, options ProposalOptions) (*ProposalR
 	return &ProposalResult{Group: next, Message: message}, nil
 }
 
-func checkOwnProposal(config *Config, proposal *Proposal) error {
+func checkOwnProposal(proposal *Proposal, now time.Time) error {
 	if !proposal.isComplete() {
 		return fmt.Errorf("%w: unknown type, or the field for its type is nil", ErrInvalidProposal)
 	}
 	if proposal.Type == ProposalAdd {
-		return proposal.KeyPackage.checkLifetime(config)
+		return proposal.KeyPackage.checkLifetime(now)
 	}
 	return nil
 }
@@ -177,7 +178,7 @@ func (g *Group) newReplacementLeaf(previous *LeafNode, options LeafOptions, sour
 // external_senders extension (RFC 9420 section 12.1.8). Its authenticated_data is
 // an empty SafeAAD, which is valid whether or not the group requires that framing.
 func NewExternalProposal(suite *ciphersuite.Suite, groupID []byte, epoch uint64, senderIndex uint32, signatureKey []byte, proposal *Proposal) (*Message, error) {
-	if err := checkOwnProposal(&defaultConfig, proposal); err != nil {
+	if err := checkOwnProposal(proposal, time.Now()); err != nil {
 		return nil, err
 	}
 	content, err := signContent(&GroupContext{Suite: suite, GroupID: groupID, Epoch: epoch}, wirePublicMessage, FramedContent{

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"time"
 
 	"korvel.example/korvel/mls/ciphersuite"
 	"korvel.example/korvel/mls/wire"
@@ -99,11 +100,11 @@ func VerifyKeyPackage(config *Config, keyPackage *KeyPackage) error {
 	if err := validator.validateKeyPackage(keyPackage); err != nil {
 		return err
 	}
-	return keyPackage.checkLifetime(validator.config)
+	return keyPackage.checkLifetime(validator.config.readClock())
 }
 
-func (k *KeyPackage) checkLifetime(config *Config) error {
-	if now, lifetime := config.readClock(), k.Leaf.Lifetime; !lifetime.Contains(now) {
+func (k *KeyPackage) checkLifetime(now time.Time) error {
+	if lifetime := k.Leaf.Lifetime; !lifetime.Contains(now) {
 		return fmt.Errorf("%w: time %d is outside the lifetime [%d, %d]", ErrInvalidKeyPackage, now.Unix(), lifetime.NotBefore, lifetime.NotAfter)
 	}
 	return nil

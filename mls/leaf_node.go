@@ -25,11 +25,17 @@ const (
 
 const (
 	lifetimeClockSkew = time.Hour
-	defaultLifetime   = 83 * 24 * time.Hour
+	// DefaultLifetime is how long a KeyPackage is valid unless LeafOptions.Lifetime is set.
+	DefaultLifetime = 83 * 24 * time.Hour
 )
 
 // Lifetime is the validity period of a KeyPackage, in seconds since the Unix epoch.
 type Lifetime struct{ NotBefore, NotAfter uint64 }
+
+// NewLifetime returns the period from one hour before now to duration after it.
+func NewLifetime(now time.Time, duration time.Duration) Lifetime {
+	return Lifetime{uint64(max(now.Add(-lifetimeClockSkew).Unix(), 0)), uint64(max(now.Add(duration).Unix(), 0))}
+}
 
 // Contains reports whether t is in the validity period.
 func (l Lifetime) Contains(t time.Time) bool {
@@ -164,8 +170,7 @@ func newOwnLeaf(suite *ciphersuite.Suite, options LeafOptions, source LeafSource
 	}
 	if source == LeafSourceKeyPackage {
 		if leaf.Lifetime = options.Lifetime; leaf.Lifetime == (Lifetime{}) {
-			now := time.Now()
-			leaf.Lifetime = Lifetime{uint64(now.Add(-lifetimeClockSkew).Unix()), uint64(now.Add(defaultLifetime).Unix())}
+			leaf.Lifetime = NewLifetime(time.Now(), DefaultLifetime)
 		}
 	}
 	return &ownLeaf{leaf, encryptionKey, signatureKey}, nil

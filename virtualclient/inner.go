@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"time"
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/mls"
@@ -123,6 +124,8 @@ func CreateInnerGroup(groupID []byte, deviceKey ed25519.PrivateKey) (*Transition
 type InnerChange struct {
 	// Add is the KeyPackage of a JoinRequest, whose key the caller has authenticated.
 	Add *mls.KeyPackage
+	// Now is the time at which Add must be valid. The default is the system's.
+	Now time.Time
 	// Transfer travels in the Welcome to Add.
 	Transfer *Transfer
 	// Remove lists the device keys of the members to remove.
@@ -145,6 +148,7 @@ func (g *InnerGroup) Commit(change InnerChange) (*Transition, error) {
 	}
 	if change.Add != nil {
 		options.Proposals = append(options.Proposals, mls.NewAddProposal(change.Add))
+		options.Now = change.Now
 		options.OmitPath = len(change.Remove) == 0
 	}
 	if change.Transfer != nil {

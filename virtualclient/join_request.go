@@ -3,6 +3,7 @@ package virtualclient
 import (
 	"crypto/ed25519"
 	"fmt"
+	"time"
 
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
@@ -17,10 +18,16 @@ type JoinRequest struct {
 
 // CreateJoinRequest creates a KeyPackage that is signed by deviceKey.
 func CreateJoinRequest(deviceKey ed25519.PrivateKey) (*JoinRequest, error) {
+	return CreateJoinRequestAt(deviceKey, time.Now())
+}
+
+// CreateJoinRequestAt is CreateJoinRequest with a lifetime that starts from now.
+func CreateJoinRequestAt(deviceKey ed25519.PrivateKey, now time.Time) (*JoinRequest, error) {
 	leaf, err := buildInnerLeaf(deviceKey)
 	if err != nil {
 		return nil, err
 	}
+	leaf.Lifetime = mls.NewLifetime(now, mls.DefaultLifetime)
 	keyPackage, secrets, err := mls.NewKeyPackage(innerSuite, mls.KeyPackageOptions{Leaf: leaf})
 	if err != nil {
 		return nil, err

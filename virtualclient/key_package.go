@@ -59,8 +59,8 @@ type KeyPackageOptions struct {
 	Count int
 	// LastResort appends one last-resort KeyPackage to the batch.
 	LastResort bool
-	// Lifetime defaults to that of package mls.
-	Lifetime mls.Lifetime
+	// Lifetime defaults to that of package mls, and LastResortLifetime to Lifetime.
+	Lifetime, LastResortLifetime mls.Lifetime
 }
 
 // KeyPackageBatch is the result of one OperationKeyPackage generation.
@@ -93,7 +93,7 @@ func (k *Keyring) CreateKeyPackages(generation Generation, options KeyPackageOpt
 	for index := range total {
 		material := newKeyPackageMaterial(outerSuite, operation, secret, uint32(index))
 		info := derivationInfo{epoch: epoch, operation: operation, source: mls.LeafSourceKeyPackage, keyPackageIndex: material.index}
-		keyPackage, err := material.signKeyPackage(info, options.Lifetime, index == options.Count)
+		keyPackage, err := material.signKeyPackage(info, options)
 		if err != nil {
 			return nil, err
 		}
@@ -105,13 +105,17 @@ func (k *Keyring) CreateKeyPackages(generation Generation, options KeyPackageOpt
 	return batch, nil
 }
 
-func (m *keyPackageMaterial) signKeyPackage(info derivationInfo, lifetime mls.Lifetime, isLastResort bool) (*mls.KeyPackage, error) {
+func (m *keyPackageMaterial) signKeyPackage(info derivationInfo, options KeyPackageOptions) (*mls.KeyPackage, error) {
 	initKey, encryptionKey := m.deriveKeys()
 	leaf, err := info.buildLeafOptions(encryptionKey)
 	if err != nil {
 		return nil, err
 	}
-	leaf.Lifetime = lifetime
+	isLastResort := int(m.index) == options.Count
+	leaf.Lifetime = options.Lifetime
+	if isLastResort {
+		leaf.Lifetime = cmp.Or(options.LastResortLifetime, options.Lifetime)
+	}
 	keyPackage, _, err := mls.NewKeyPackage(m.suite, mls.KeyPackageOptions{Leaf: leaf, InitKey: initKey, LastResort: isLastResort})
 	return keyPackage, err
 }

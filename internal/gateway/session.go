@@ -75,7 +75,9 @@ func (s *session) open(finish func(*korvelv1.AuthenticateResponse, error)) {
 			}
 			s.observeRevocations(state.RevocationCount, true)
 			s.organization = state.Organization
-			response := &korvelv1.AuthenticateResponse{State: state.State, RevocationCount: state.RevocationCount}
+			response := &korvelv1.AuthenticateResponse{
+				State: state.State, RevocationCount: state.RevocationCount, UnixMs: time.Now().UnixMilli(),
+			}
 			if s.isActive.Store(state.State == korvelv1.Device_ACTIVE); !s.isActive.Load() {
 				s.registerAsInactive()
 				finish(response, nil)

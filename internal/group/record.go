@@ -17,6 +17,7 @@ type storedRecord struct {
 	clock        uint32
 	kind         korvelv1.Record_Kind
 	epoch        uint64
+	unixMs       uint64
 	user         []byte
 	generationID []byte
 	externalPub  []byte
@@ -27,11 +28,20 @@ type storedRecord struct {
 	body           []byte
 }
 
-const recordOverheadBytes = 4 + 1 + 8 + 5*4
+const (
+	recordOverheadBytes = 4 + 1 + 8 + 5*4
+	// hasTimeFlag in the kind's byte means that unixMs follows the epoch. Format version 1 never sets it.
+	hasTimeFlag = 0x80
+)
 
 func appendRecord(dst []byte, record *korvelv1.Record, generationID, leafReferences []byte) []byte {
 	dst = append(dst, 0, 0, 0, 0, byte(record.Kind))
+	kindIndex := len(dst) - 1
 	dst = binary.BigEndian.AppendUint64(dst, record.Epoch)
+	if record.UnixMs != 0 {
+		dst[kindIndex] |= hasTimeFlag
+		dst = binary.BigEndian.AppendUint64(dst, uint64(record.UnixMs))
+	}
 	dst = append(wire.AppendVarint(dst, len(record.User)), record.User...)
 	dst = wire.AppendVector(wire.AppendVector(dst, generationID), record.ExternalPub)
 	var proposals []byte
@@ -44,12 +54,13 @@ func appendRecord(dst []byte, record *korvelv1.Record, generationID, leafReferen
 func parseRecord(encoded []byte) (record storedRecord, err error) {
 	input, kind := cryptobyte.String(encoded), uint8(0)
 	if !input.ReadUint32(&record.clock) || !input.ReadUint8(&kind) || !input.ReadUint64(&record.epoch) ||
+		kind&hasTimeFlag != 0 && !input.ReadUint64(&record.unixMs) ||
 		!wire.ReadVector(&input, &record.user) || !wire.ReadVector(&input, &record.generationID) ||
 		!wire.ReadVector(&input, &record.externalPub) || !wire.ReadVector(&input, &record.proposals) ||
 		!wire.ReadVector(&input, &record.leafReferences) {
 		return storedRecord{}, fmt.Errorf("%w: record of %d bytes", ErrUnreadable, len(encoded))
 	}
-	record.kind, record.body = korvelv1.Record_Kind(kind), input
+	record.kind, record.body = korvelv1.Record_Kind(kind&^hasTimeFlag), input
 	return record, nil
 }
 
@@ -59,7 +70,10 @@ func (r *storedRecord) computeFingerprint() uint32 {
 }
 
 func (r *storedRecord) fillRecord(record *korvelv1.Record, sequence uint64) *korvelv1.Record {
-	*record = korvelv1.Record{Sequence: sequence, Kind: r.kind, Epoch: r.epoch, User: string(r.user), Body: r.body, ExternalPub: r.externalPub}
+	*record = korvelv1.Record{
+		Sequence: sequence, Kind: r.kind, Epoch: r.epoch, User: string(r.user), Body: r.body, ExternalPub: r.externalPub,
+		UnixMs: int64(r.unixMs),
+	}
 	var proposal []byte
 	for input := cryptobyte.String(r.proposals); !input.Empty() && wire.ReadVector(&input, &proposal); {
 		record.Proposals = append(record.Proposals, proposal)

@@ -517,11 +517,14 @@ func (x *AuthenticateRequest) GetNotificationsOnly() bool {
 }
 
 type AuthenticateResponse struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	State           Device_State           `protobuf:"varint,1,opt,name=state,proto3,enum=korvel.v1.Device_State" json:"state,omitempty"`
-	RevocationCount uint64                 `protobuf:"varint,2,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State Device_State           `protobuf:"varint,1,opt,name=state,proto3,enum=korvel.v1.Device_State" json:"state,omitempty"`
+	// Zero unless state is ACTIVE.
+	RevocationCount uint64 `protobuf:"varint,2,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	// The node's wall clock. A device dates its KeyPackages by this instead of its own clock.
+	UnixMs        int64 `protobuf:"varint,15,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuthenticateResponse) Reset() {
@@ -564,6 +567,13 @@ func (x *AuthenticateResponse) GetState() Device_State {
 func (x *AuthenticateResponse) GetRevocationCount() uint64 {
 	if x != nil {
 		return x.RevocationCount
+	}
+	return 0
+}
+
+func (x *AuthenticateResponse) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
 	}
 	return 0
 }
@@ -1650,10 +1660,11 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12-\n" +
-	"\x12notifications_only\x18\x04 \x01(\bR\x11notificationsOnly\"p\n" +
+	"\x12notifications_only\x18\x04 \x01(\bR\x11notificationsOnly\"\x89\x01\n" +
 	"\x14AuthenticateResponse\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
-	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\"\x15\n" +
+	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x17\n" +
+	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\"\x15\n" +
 	"\x13CloseSessionRequest\"\r\n" +
 	"\vPingRequest\"\xb1\x11\n" +
 	"\aRequest\x12\x0e\n" +

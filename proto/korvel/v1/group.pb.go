@@ -147,7 +147,9 @@ type Record struct {
 	// With COMMIT: the held proposals (MLSMessages) that body covers by reference.
 	Proposals [][]byte `protobuf:"bytes,6,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	// With COMMIT: the external_pub of the new epoch's GroupInfo, which only a member can verify.
-	ExternalPub   []byte `protobuf:"bytes,7,opt,name=external_pub,json=externalPub,proto3" json:"external_pub,omitempty"`
+	ExternalPub []byte `protobuf:"bytes,7,opt,name=external_pub,json=externalPub,proto3" json:"external_pub,omitempty"`
+	// With CREATION and COMMIT: the time of the group's leader. Zero in a record of format version 1.
+	UnixMs        int64 `protobuf:"varint,15,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,13 @@ func (x *Record) GetExternalPub() []byte {
 		return x.ExternalPub
 	}
 	return nil
+}
+
+func (x *Record) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 // Restore says that the log was rolled back. The group accepts no message until a member rebuilds it.
@@ -1582,6 +1591,9 @@ type FetchResponse struct {
 	Epoch        uint64    `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The records between after_sequence and this one have expired or precede the caller's membership.
 	FirstSequence uint64 `protobuf:"varint,4,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	// The caller's membership ended at head_sequence, with no right to rejoin. The log has no commit
+	// for that if the caller was the last member.
+	IsRemoved     bool `protobuf:"varint,15,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1642,6 +1654,13 @@ func (x *FetchResponse) GetFirstSequence() uint64 {
 		return x.FirstSequence
 	}
 	return 0
+}
+
+func (x *FetchResponse) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
 }
 
 // GetJoinRequest reads the material of one of the user's joins.
@@ -1718,6 +1737,8 @@ type GetJoinResponse struct {
 	LatestSequence uint64 `protobuf:"varint,9,opt,name=latest_sequence,json=latestSequence,proto3" json:"latest_sequence,omitempty"`
 	// WELCOME: as in Record, for the commit that added the user.
 	ExternalPub []byte `protobuf:"bytes,10,opt,name=external_pub,json=externalPub,proto3" json:"external_pub,omitempty"`
+	// As in Record.
+	UnixMs int64 `protobuf:"varint,20,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// If the user was evicted until this join: the sequence of the commit that removed the leaf.
 	EvictionSequence uint64 `protobuf:"varint,15,opt,name=eviction_sequence,json=evictionSequence,proto3" json:"eviction_sequence,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1822,6 +1843,13 @@ func (x *GetJoinResponse) GetExternalPub() []byte {
 		return x.ExternalPub
 	}
 	return nil
+}
+
+func (x *GetJoinResponse) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 func (x *GetJoinResponse) GetEvictionSequence() uint64 {
@@ -2297,7 +2325,7 @@ var File_proto_korvel_v1_group_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/group.proto\x12\tkorvel.v1\"\xaa\x02\n" +
+	"\x1bproto/korvel/v1/group.proto\x12\tkorvel.v1\"\xc3\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.korvel.v1.Record.KindR\x04kind\x12\x14\n" +
@@ -2305,7 +2333,8 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12\x12\n" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x12\x1c\n" +
 	"\tproposals\x18\x06 \x03(\fR\tproposals\x12!\n" +
-	"\fexternal_pub\x18\a \x01(\fR\vexternalPub\"Y\n" +
+	"\fexternal_pub\x18\a \x01(\fR\vexternalPub\x12\x17\n" +
+	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\"Y\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCREATION\x10\x01\x12\n" +
@@ -2411,15 +2440,17 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12(\n" +
 	"\x10use_replay_limit\x18\x03 \x01(\bR\x0euseReplayLimit\x12(\n" +
-	"\x10only_if_complete\x18\x04 \x01(\bR\x0eonlyIfComplete\"\x9e\x01\n" +
+	"\x10only_if_complete\x18\x04 \x01(\bR\x0eonlyIfComplete\"\xbd\x01\n" +
 	"\rFetchResponse\x12+\n" +
 	"\arecords\x18\x01 \x03(\v2\x11.korvel.v1.RecordR\arecords\x12#\n" +
 	"\rhead_sequence\x18\x02 \x01(\x04R\fheadSequence\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12%\n" +
-	"\x0efirst_sequence\x18\x04 \x01(\x04R\rfirstSequence\"P\n" +
+	"\x0efirst_sequence\x18\x04 \x01(\x04R\rfirstSequence\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\x0f \x01(\bR\tisRemoved\"P\n" +
 	"\x0eGetJoinRequest\x12\x1b\n" +
 	"\tomit_tree\x18\x01 \x01(\bR\bomitTree\x12!\n" +
-	"\fmin_sequence\x18\x02 \x01(\x04R\vminSequence\"\xe7\x03\n" +
+	"\fmin_sequence\x18\x02 \x01(\x04R\vminSequence\"\x80\x04\n" +
 	"\x0fGetJoinResponse\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\x04kind\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -2433,7 +2464,8 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x18previous_member_sequence\x18\b \x01(\x04R\x16previousMemberSequence\x12'\n" +
 	"\x0flatest_sequence\x18\t \x01(\x04R\x0elatestSequence\x12!\n" +
 	"\fexternal_pub\x18\n" +
-	" \x01(\fR\vexternalPub\x12+\n" +
+	" \x01(\fR\vexternalPub\x12\x17\n" +
+	"\aunix_ms\x18\x14 \x01(\x03R\x06unixMs\x12+\n" +
 	"\x11eviction_sequence\x18\x0f \x01(\x04R\x10evictionSequence\"G\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +

@@ -29,6 +29,7 @@ func (m *Record) CloneVT() *Record {
 	r.Kind = m.Kind
 	r.Epoch = m.Epoch
 	r.User = m.User
+	r.UnixMs = m.UnixMs
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -604,6 +605,7 @@ func (m *FetchResponse) CloneVT() *FetchResponse {
 	r.HeadSequence = m.HeadSequence
 	r.Epoch = m.Epoch
 	r.FirstSequence = m.FirstSequence
+	r.IsRemoved = m.IsRemoved
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
@@ -650,6 +652,7 @@ func (m *GetJoinResponse) CloneVT() *GetJoinResponse {
 	r.TreeEpoch = m.TreeEpoch
 	r.PreviousMemberSequence = m.PreviousMemberSequence
 	r.LatestSequence = m.LatestSequence
+	r.UnixMs = m.UnixMs
 	r.EvictionSequence = m.EvictionSequence
 	if rhs := m.Message; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -884,6 +887,11 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.ExternalPub) > 0 {
 		i -= len(m.ExternalPub)
@@ -2177,6 +2185,16 @@ func (m *FetchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRemoved {
+		i--
+		if m.IsRemoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.FirstSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstSequence))
 		i--
@@ -2284,6 +2302,13 @@ func (m *GetJoinResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.EvictionSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictionSequence))
@@ -2799,6 +2824,9 @@ func (m *Record) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3284,6 +3312,9 @@ func (m *FetchResponse) SizeVT() (n int) {
 	if m.FirstSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstSequence))
 	}
+	if m.IsRemoved {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3347,6 +3378,9 @@ func (m *GetJoinResponse) SizeVT() (n int) {
 	}
 	if m.EvictionSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EvictionSequence))
+	}
+	if m.UnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3718,6 +3752,25 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				m.ExternalPub = []byte{}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
+			}
+			m.UnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6752,6 +6805,26 @@ func (m *FetchResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7173,6 +7246,25 @@ func (m *GetJoinResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EvictionSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
+			}
+			m.UnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
