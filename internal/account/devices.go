@@ -44,8 +44,20 @@ func GetOrganization(account *accountpb.Account) string {
 
 // GetDeviceState returns what a gateway needs to open a session for caller.
 func GetDeviceState(reader shard.Reader, caller *servicepb.Caller) *servicepb.DeviceState {
-	state := classifyCaller(reader, GetAccount(reader, caller.User), caller)
+	state := classifyWithoutSignIn(reader, caller)
 	state.Cursor = GetShardState(reader).LeaseCursor
+	return state
+}
+
+// classifyWithoutSignIn is classifyCaller for a caller that has only proved to hold its key. Anybody
+// can name any user with a new key, so the result for such a key does not depend on the account.
+func classifyWithoutSignIn(reader shard.Reader, caller *servicepb.Caller) *servicepb.DeviceState {
+	state := classifyCaller(reader, GetAccount(reader, caller.User), caller)
+	if state.State == korvelv1.Device_UNSPECIFIED {
+		return &servicepb.DeviceState{}
+	} else if state.State != korvelv1.Device_ACTIVE {
+		state.RevocationCount = 0
+	}
 	return state
 }
 
@@ -172,7 +184,7 @@ func (e *editor) cancelLinkRequest(key []byte) {
 
 // GetLink returns the Welcome of the device that caller names.
 func GetLink(reader shard.Reader, caller *servicepb.Caller) (*korvelv1.GetLinkResponse, error) {
-	if state := classifyCaller(reader, GetAccount(reader, caller.User), caller); state.Error != nil {
+	if state := classifyWithoutSignIn(reader, caller); state.Error != nil {
 		return nil, state.Error
 	} else if state.State == korvelv1.Device_LINKING {
 		return nil, korvelv1.Errorf(korvelv1.Error_NOT_FOUND, "no sibling has added device %x yet", caller.DeviceKey)
