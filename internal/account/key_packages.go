@@ -13,9 +13,13 @@ const (
 	// MaxPoolSize bounds the unclaimed KeyPackages of an account.
 	MaxPoolSize = 16384
 
-	// lastResortRenewalMargin is how long before its expiry a last-resort package is reported as
-	// missing, so that a device replaces it in time.
+	// A last-resort package is reported as missing from maxLastResortAge after its upload, and from
+	// lastResortRenewalMargin before its expiry. A user who goes offline thus has most of its lifetime left.
+	maxLastResortAge        = 60 * 24 * time.Hour
 	lastResortRenewalMargin = 30 * 24 * time.Hour
+	// replacedLastResortLifetime is how long a commit may use a last-resort package after its
+	// replacement. Devices keep its secrets for longer.
+	replacedLastResortLifetime = 30 * 24 * time.Hour
 	// minClaimedLifetime is the remaining lifetime below which a package is not handed out.
 	minClaimedLifetime = 10 * time.Minute
 )
@@ -51,13 +55,15 @@ func (e *editor) uploadKeyPackages(upload *accountpb.Upload) error {
 		e.setRow(tableKeyPackage, entry.Ref, entry.Row)
 		if entry.Row.LastResort {
 			e.replaceLastResort(entry)
-		} else {
-			e.store.Set(tablePool.buildUserKey(e.user, encodeUint64(e.PoolEnd)), entry.Ref)
-			e.PoolEnd++
+			continue
 		}
+		e.store.Set(tablePool.buildUserKey(e.user, encodeUint64(e.PoolEnd)), entry.Ref)
+		e.PoolEnd++
 		expiry.KeyPackageRefs, expiryUnixMs = append(expiry.KeyPackageRefs, entry.Ref), max(expiryUnixMs, entry.Row.ExpiryUnixMs)
 	}
-	e.scheduleExpiry(expiryUnixMs, expiry)
+	if len(expiry.KeyPackageRefs) > 0 {
+		e.scheduleExpiry(expiryUnixMs, expiry)
+	}
 	e.appendRecord(&korvelv1.AccountRecord{Kind: korvelv1.AccountRecord_KEY_PACKAGE_UPLOAD, Body: upload.Upload})
 	return nil
 }
@@ -65,7 +71,11 @@ func (e *editor) uploadKeyPackages(upload *accountpb.Upload) error {
 func (e *editor) replaceLastResort(entry *accountpb.Upload_Entry) {
 	if len(e.LastResortRef) > 0 && e.LastResortExpiryUnixMs <= e.DeletedExpiryUnixMs {
 		e.deleteRow(tableKeyPackage, e.LastResortRef)
+	} else if len(e.LastResortRef) > 0 {
+		expiryUnixMs := min(e.LastResortExpiryUnixMs, e.unixMs+replacedLastResortLifetime.Milliseconds())
+		e.scheduleExpiry(expiryUnixMs, &accountpb.Expiry{KeyPackageRefs: [][]byte{e.LastResortRef}})
 	}
+	e.LastResortUploadUnixMs = e.unixMs
 	e.LastResortRef, e.LastResortExpiryUnixMs, e.LastResortCredentialEpoch = entry.Ref, entry.Row.ExpiryUnixMs, entry.Row.CredentialEpoch
 }
 
@@ -73,6 +83,7 @@ func (e *editor) replaceLastResort(entry *accountpb.Upload_Entry) {
 // user's leaves (I3).
 func hasCurrentLastResort(account *accountpb.Account, unixMs int64) bool {
 	return account.GetLastResortExpiryUnixMs() > unixMs+lastResortRenewalMargin.Milliseconds() &&
+		account.LastResortUploadUnixMs > unixMs-maxLastResortAge.Milliseconds() &&
 		account.LastResortCredentialEpoch >= account.CredentialEpoch
 }
 

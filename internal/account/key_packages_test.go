@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"korvel.example/korvel/internal/account/accountpb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -77,4 +78,36 @@ func TestExpiredKeyPackagesAreSkippedAndDeleted(t *testing.T) {
 	f.requireSuccess(f.uploadKeyPackages(0, lastResortRef+" replacement"))
 	requireEqual(t, "KeyPackage rows after its replacement", f.countRows(tableKeyPackage), 1)
 	requireEqual(t, "key_package_count", BuildHead(f.getAccount(), f.unixMs).KeyPackageCount, 0)
+}
+
+// uploadLongLastResort uploads one single-use package, and a last-resort package that lasts 360 days.
+func (f *fixture) uploadLongLastResort(ref string) {
+	upload := &accountpb.Upload{Upload: []byte(ref), Entries: []*accountpb.Upload_Entry{
+		{Ref: []byte("with " + ref), Row: &accountpb.KeyPackageRow{ExpiryUnixMs: f.unixMs + keyPackageLifetimeMs}},
+		{Ref: []byte(ref), Row: &accountpb.KeyPackageRow{
+			KeyPackage: []byte(ref), LastResort: true, ExpiryUnixMs: f.unixMs + 360*dayMs,
+			CredentialEpoch: f.getAccount().CredentialEpoch,
+		}},
+	}}
+	f.requireSuccess(f.applyCommand("phone", &accountpb.Command{Body: &accountpb.Command_Upload{Upload: upload}}))
+}
+
+func TestLastResortServesAnOfflineUserUntilItIsReplaced(t *testing.T) {
+	f := newFixture(t)
+	f.uploadLongLastResort("first")
+	f.advanceDays(59)
+	requireEqual(t, "has_last_resort on day 59", BuildHead(f.getAccount(), f.unixMs).HasLastResort, true)
+	f.advanceDays(2)
+	requireEqual(t, "has_last_resort on day 61", BuildHead(f.getAccount(), f.unixMs).HasLastResort, false)
+	f.advanceDays(100)
+	requireEqual(t, "key_package_count on day 161", BuildHead(f.getAccount(), f.unixMs).KeyPackageCount, 0)
+	f.requireClaim("1", "first")
+	f.joinGroup(0, "first")
+
+	f.uploadLongLastResort("second")
+	f.advanceDays(29)
+	f.joinGroup(1, "first")
+	f.advanceDays(2)
+	f.requireCode(f.prepareJoins(buildJoin(2, 0, "first", 0)), korvelv1.Error_KEY_PACKAGE_REJECTED)
+	f.uploadLongLastResort("third")
 }

@@ -144,6 +144,7 @@ type Account struct {
 	PoolStart              uint64 `protobuf:"varint,17,opt,name=pool_start,json=poolStart,proto3" json:"pool_start,omitempty"`
 	PoolEnd                uint64 `protobuf:"varint,18,opt,name=pool_end,json=poolEnd,proto3" json:"pool_end,omitempty"`
 	LastResortRef          []byte `protobuf:"bytes,19,opt,name=last_resort_ref,json=lastResortRef,proto3" json:"last_resort_ref,omitempty"`
+	LastResortUploadUnixMs int64  `protobuf:"varint,41,opt,name=last_resort_upload_unix_ms,json=lastResortUploadUnixMs,proto3" json:"last_resort_upload_unix_ms,omitempty"`
 	LastResortExpiryUnixMs int64  `protobuf:"varint,20,opt,name=last_resort_expiry_unix_ms,json=lastResortExpiryUnixMs,proto3" json:"last_resort_expiry_unix_ms,omitempty"`
 	// The rows of KeyPackages that expire up to this time may have been deleted.
 	DeletedExpiryUnixMs       int64  `protobuf:"varint,21,opt,name=deleted_expiry_unix_ms,json=deletedExpiryUnixMs,proto3" json:"deleted_expiry_unix_ms,omitempty"`
@@ -330,6 +331,13 @@ func (x *Account) GetLastResortRef() []byte {
 		return x.LastResortRef
 	}
 	return nil
+}
+
+func (x *Account) GetLastResortUploadUnixMs() int64 {
+	if x != nil {
+		return x.LastResortUploadUnixMs
+	}
+	return 0
 }
 
 func (x *Account) GetLastResortExpiryUnixMs() int64 {
@@ -2144,7 +2152,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vaudit_count\x18\x04 \x01(\x04R\n" +
 	"auditCount\x12 \n" +
 	"\vincarnation\x18\x0e \x01(\x04R\vincarnation\x121\n" +
-	"\x14rollback_incarnation\x18\x0f \x01(\x04R\x13rollbackIncarnation\"\xd9\t\n" +
+	"\x14rollback_incarnation\x18\x0f \x01(\x04R\x13rollbackIncarnation\"\x95\n" +
+	"\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
 	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12%\n" +
@@ -2169,6 +2178,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"pool_start\x18\x11 \x01(\x04R\tpoolStart\x12\x19\n" +
 	"\bpool_end\x18\x12 \x01(\x04R\apoolEnd\x12&\n" +
 	"\x0flast_resort_ref\x18\x13 \x01(\fR\rlastResortRef\x12:\n" +
+	"\x1alast_resort_upload_unix_ms\x18) \x01(\x03R\x16lastResortUploadUnixMs\x12:\n" +
 	"\x1alast_resort_expiry_unix_ms\x18\x14 \x01(\x03R\x16lastResortExpiryUnixMs\x123\n" +
 	"\x16deleted_expiry_unix_ms\x18\x15 \x01(\x03R\x13deletedExpiryUnixMs\x12?\n" +
 	"\x1clast_resort_credential_epoch\x18\x16 \x01(\x04R\x19lastResortCredentialEpoch\x122\n" +

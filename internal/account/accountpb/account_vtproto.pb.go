@@ -61,6 +61,7 @@ func (m *Account) CloneVT() *Account {
 	r.MembershipVersion = m.MembershipVersion
 	r.PoolStart = m.PoolStart
 	r.PoolEnd = m.PoolEnd
+	r.LastResortUploadUnixMs = m.LastResortUploadUnixMs
 	r.LastResortExpiryUnixMs = m.LastResortExpiryUnixMs
 	r.DeletedExpiryUnixMs = m.DeletedExpiryUnixMs
 	r.LastResortCredentialEpoch = m.LastResortCredentialEpoch
@@ -1058,6 +1059,13 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.LastResortUploadUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastResortUploadUnixMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.Organization) > 0 {
 		i -= len(m.Organization)
@@ -3236,6 +3244,9 @@ func (m *Account) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LastResortUploadUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastResortUploadUnixMs))
+	}
 	if m.MinCredentialEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinCredentialEpoch))
 	}
@@ -4855,6 +4866,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Organization = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastResortUploadUnixMs", wireType)
+			}
+			m.LastResortUploadUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastResortUploadUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MinCredentialEpoch", wireType)

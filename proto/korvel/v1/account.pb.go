@@ -876,7 +876,8 @@ type AccountUpdate struct {
 	HasMore bool `protobuf:"varint,12,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// The unclaimed single-use KeyPackages.
 	KeyPackageCount uint32 `protobuf:"varint,13,opt,name=key_package_count,json=keyPackageCount,proto3" json:"key_package_count,omitempty"`
-	// False also when the last-resort KeyPackage expires within 30 days or lacks the newest credential.
+	// False also when the last-resort KeyPackage is 60 days old, expires within 30 days or lacks the
+	// newest credential.
 	HasLastResort bool `protobuf:"varint,14,opt,name=has_last_resort,json=hasLastResort,proto3" json:"has_last_resort,omitempty"`
 	// In a push: sealed groups in which a member is waiting. Refresh these first.
 	UrgentGroupIds [][]byte `protobuf:"bytes,20,rep,name=urgent_group_ids,json=urgentGroupIds,proto3" json:"urgent_group_ids,omitempty"`
