@@ -267,13 +267,17 @@ func (a *Admitter) SettleRemovals(admission *Admission, removals []*grouppb.Remo
 			}
 			continue
 		}
-		switch count := parseCredential(leaf.Credential).RevocationCount; {
-		case mayRejoin(removal) && count >= removal.EvictBelowCount:
+		count := parseCredential(leaf.Credential).RevocationCount
+		if mayRejoin(removal) && count >= removal.EvictBelowCount {
+			continue
+		}
+		// The proposal outlasts the last member, because an evicted user may rejoin and then commit it.
+		if err := a.signRemoval(admission.Next.Public, removal); err != nil {
+			return err
+		}
+		admission.Command.Removals = append(admission.Command.Removals, removal)
+		switch {
 		case mayRejoin(removal) || tree.MemberCount() > 1:
-			if err := a.signRemoval(admission.Next.Public, removal); err != nil {
-				return err
-			}
-			admission.Command.Removals = append(admission.Command.Removals, removal)
 		case change != nil: // No other member is left to commit the removal.
 			change.State = korvelv1.Membership_REMOVED
 		default:

@@ -30,12 +30,13 @@ func (p Position) AnswerFetch(request *korvelv1.FetchRequest) *korvelv1.FetchRes
 // FetchRecords returns the consecutive records that user may read after the request's cursor.
 // position saves up to three reads. It is zero, or from between the start of the request and the view.
 func (v *View) FetchRecords(id ID, user string, request *korvelv1.FetchRequest, position Position) (*korvelv1.FetchResponse, error) {
-	spans := []*grouppb.Span{{FirstSequence: position.memberSequence}}
+	spans, isRemoved := []*grouppb.Span{{FirstSequence: position.memberSequence}}, false
 	if position.memberSequence == 0 || request.AfterSequence < position.memberSequence-1 {
 		member := v.GetMember(id, user)
 		if member == nil {
 			return nil, NewNotMemberError(id, user)
 		}
+		isRemoved = member.State == korvelv1.Membership_REMOVED
 		if spans = member.Spans; position.Head < member.Sequence {
 			position = v.GetPosition(id)
 		}
@@ -44,6 +45,7 @@ func (v *View) FetchRecords(id ID, user string, request *korvelv1.FetchRequest, 
 	response := &korvelv1.FetchResponse{HeadSequence: position.Head, Epoch: position.Epoch, FirstSequence: max(cursor+1, spans[0].FirstSequence)}
 	if latest := spans[len(spans)-1]; latest.LastSequence != 0 {
 		response.HeadSequence, response.Epoch = latest.LastSequence, min(latest.LastEpoch+1, position.Epoch)
+		response.IsRemoved = isRemoved
 	}
 	limit := fetchLimit{maxBytes: int(min(cmp.Or(request.MaxBytes, defaultFetchBytes), maxFetchBytes)), minCount: 1}
 	if request.UseReplayLimit {
@@ -138,11 +140,14 @@ func (v *View) GetJoin(id ID, user string, minSequence uint64) (*korvelv1.GetJoi
 			response.PreviousMemberSequence = min(cmp.Or(span.LastSequence, join.Sequence), join.Sequence-1)
 		}
 	}
+	row := v.getEpochRow(id, join.Epoch)
+	response.UnixMs = row.GetUnixMs()
 	if join.Kind == korvelv1.GetJoinResponse_EXTERNAL_COMMIT {
 		encoded, _ := v.getRetainedRow(id, recordTable.buildNumberKey(id, join.Sequence), bySequence, join.Sequence)
 		response.Message, response.TreeEpoch = v.readRecord(id, encoded).body, join.Epoch-1
+		row = v.getEpochRow(id, response.TreeEpoch)
 	}
-	groupInfo := v.getEpochRow(id, response.TreeEpoch).GetGroupInfo()
+	groupInfo := row.GetGroupInfo()
 	info, err := mls.ParseGroupInfo(groupInfo)
 	if err != nil {
 		return nil, fmt.Errorf("%w: GroupInfo of epoch %d: %w", ErrUnreadable, response.TreeEpoch, err)

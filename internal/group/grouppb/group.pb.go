@@ -266,7 +266,9 @@ type Epoch struct {
 	// The latest epoch whose tree row is a snapshot. The rows after it are deltas.
 	CheckpointEpoch uint64 `protobuf:"varint,5,opt,name=checkpoint_epoch,json=checkpointEpoch,proto3" json:"checkpoint_epoch,omitempty"`
 	// The delta bytes that may follow before the next snapshot.
-	DeltaBudget   int64 `protobuf:"varint,6,opt,name=delta_budget,json=deltaBudget,proto3" json:"delta_budget,omitempty"`
+	DeltaBudget int64 `protobuf:"varint,6,opt,name=delta_budget,json=deltaBudget,proto3" json:"delta_budget,omitempty"`
+	// That of the record at sequence, which can be large.
+	UnixMs        int64 `protobuf:"varint,15,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *Epoch) GetCheckpointEpoch() uint64 {
 func (x *Epoch) GetDeltaBudget() int64 {
 	if x != nil {
 		return x.DeltaBudget
+	}
+	return 0
+}
+
+func (x *Epoch) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
 	}
 	return 0
 }
@@ -1655,7 +1664,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\aRebuild\x12)\n" +
 	"\x10restore_sequence\x18\x01 \x01(\x04R\x0frestoreSequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
-	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\"\xd6\x01\n" +
+	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\"\xef\x01\n" +
 	"\x05Epoch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fattempt_hash\x18\x02 \x01(\fR\vattemptHash\x12!\n" +
@@ -1663,7 +1672,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
 	"group_info\x18\x04 \x01(\fR\tgroupInfo\x12)\n" +
 	"\x10checkpoint_epoch\x18\x05 \x01(\x04R\x0fcheckpointEpoch\x12!\n" +
-	"\fdelta_budget\x18\x06 \x01(\x03R\vdeltaBudget\"\x92\x01\n" +
+	"\fdelta_budget\x18\x06 \x01(\x03R\vdeltaBudget\x12\x17\n" +
+	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\"\x92\x01\n" +
 	"\x04Span\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x04R\n" +

@@ -85,6 +85,7 @@ func (m *Epoch) CloneVT() *Epoch {
 	r.Sequence = m.Sequence
 	r.CheckpointEpoch = m.CheckpointEpoch
 	r.DeltaBudget = m.DeltaBudget
+	r.UnixMs = m.UnixMs
 	if rhs := m.AttemptHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -868,6 +869,11 @@ func (m *Epoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.DeltaBudget != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeltaBudget))
@@ -2241,6 +2247,9 @@ func (m *Epoch) SizeVT() (n int) {
 	if m.DeltaBudget != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeltaBudget))
 	}
+	if m.UnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3453,6 +3462,25 @@ func (m *Epoch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeltaBudget |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
+			}
+			m.UnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -247,6 +247,8 @@ func (c *handshakeCall) appendCommit() error {
 }
 
 func (c *call) proposeAdmission(admission *group.Admission) (sequence uint64, err error) {
+	unixMs := time.Now().UnixMilli()
+	admission.Command.Record.UnixMs, admission.Command.Next.UnixMs = unixMs, unixMs
 	result, err := c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: &grouppb.Command_Commit{Commit: admission.Command}})
 	if err == nil {
 		c.epochs.storeEpoch(c.id, admission.Next)

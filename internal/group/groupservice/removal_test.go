@@ -126,3 +126,20 @@ func TestRemoveAndAddInOneCommitKeepsTheMembership(t *testing.T) {
 		}
 	})
 }
+
+func TestLeafOfLastLeaverIsRemovedAfterARejoin(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		evicted, leaver := f.members[0], f.members[1]
+		evicted.IssueCredential(1)
+		f.evictMember(evicted, true)
+		f.requireSuccess(leaver, &korvelv1.LeaveRequest{})
+		f.requireProposalCount(leaver, 2)
+		f.requireSuccess(leaver, leaver.BuildCommit(leaver.Proposals[:1]))
+		f.requireMembership(leaver, korvelv1.Membership_REMOVED, 0)
+		sequence := f.requireSuccess(evicted, evicted.BuildExternalCommit(f.getGroupInfo(evicted))).GetCommit().Sequence
+		records := f.requireSuccess(evicted, &korvelv1.FetchRequest{AfterSequence: sequence}).GetFetch().Records
+		if len(records) != 1 || records[0].Kind != korvelv1.Record_PROPOSAL {
+			f.Fatalf("the rejoin is followed by %v, expected the proposal to remove the leaver's leaf", records)
+		}
+	})
+}
