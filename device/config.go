@@ -88,7 +88,8 @@ func (c Config) buildEngineConfig() deviceengine.Config {
 }
 
 // Shared holds what the devices of one process and one service may share: trusted issuer keys,
-// validated public trees, signature results and the CPU limiter. It holds no secret.
+// validated public trees, signature results and the CPU limiter. It holds no secret. Devices share
+// keys and cached results only if their Config.IssuerKeys are equal.
 type Shared struct{ engine *deviceengine.Shared }
 
 // NewShared returns a Shared whose cache holds cacheEntries results. Only devices without a store

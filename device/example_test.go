@@ -47,7 +47,7 @@ func Example() {
 		}
 	}
 	// Output:
-	// 2 joined "" ""
+	// 2 joined "ama" ""
 	// 3 message "ama" "hello"
 }
 

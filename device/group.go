@@ -104,7 +104,7 @@ func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Positio
 }
 
 // LeaveGroup makes the service propose the user's removal. EventRemoved follows when another member
-// has committed it.
+// has committed it, or at once if there is no other member.
 func (d *Device) LeaveGroup(ctx context.Context, id GroupID) error {
 	return d.engine.LeaveGroup(ctx, id)
 }

@@ -18,6 +18,8 @@ const MaxPlaintextBytes = deviceengine.MaxPlaintextBytes
 //	Epoch        uint64 // the epoch in which the record was sent
 //	Sender       string
 //	Plaintext    []byte
+//	Changes      []MemberChange // of an EventMembersChanged; must not be modified
+//	Time         time.Time      // when the service accepted the commit that caused the event, or zero
 type Event = deviceengine.Event
 
 // EventKind says what an Event reports. Its String and text encoding are its name in snake case.
@@ -30,13 +32,42 @@ const (
 	EventMessage = deviceengine.EventMessage
 	// EventGap reports that the records from Sequence to LastSequence cannot be read.
 	EventGap = deviceengine.EventGap
-	// EventJoined reports that this device reads the group after Sequence.
+	// EventJoined reports that this device reads the group after Sequence. Sender, if known, added the user.
 	EventJoined = deviceengine.EventJoined
 	// EventRemoved reports that the user's leaf was removed.
 	EventRemoved = deviceengine.EventRemoved
 	// EventMalformedCommit reports a commit of Sender that this device cannot process. The
 	// device recovers by itself.
 	EventMalformedCommit = deviceengine.EventMalformedCommit
+	// EventMembersChanged reports a commit of Sender that added, removed or replaced leaves.
+	EventMembersChanged = deviceengine.EventMembersChanged
+)
+
+// MemberChange is the effect of one commit on one user. Its fields are:
+//
+//	User string
+//	Kind MemberChangeKind
+type MemberChange = deviceengine.MemberChange
+
+// MemberChangeKind says how a membership changed. Its String and text encoding are in snake case.
+type MemberChangeKind = deviceengine.MemberChangeKind
+
+// The values of MemberChangeKind.
+const (
+	// MemberAdded: Event.Sender added the user.
+	MemberAdded = deviceengine.MemberAdded
+	// MemberJoinedExternally: the user had no leaf and entered without any member's consent. An honest
+	// service allows that only after it has evicted the user, so applications should show it.
+	MemberJoinedExternally = deviceengine.MemberJoinedExternally
+	// MemberRemoved: Event.Sender removed the user.
+	MemberRemoved = deviceengine.MemberRemoved
+	// MemberRemovedByService: the user left, was evicted or was deactivated. Event.Sender only
+	// committed the service's proposal.
+	MemberRemovedByService = deviceengine.MemberRemovedByService
+	// MemberReplaced: Event.Sender removed the user and added them again.
+	MemberReplaced = deviceengine.MemberReplaced
+	// MemberResynced: the user replaced their leaf by external commit, which needs none of its keys.
+	MemberResynced = deviceengine.MemberResynced
 )
 
 // Send encrypts plaintext for the group and returns once the message is durable in its log.

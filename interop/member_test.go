@@ -35,7 +35,7 @@ func (s *testService) receiveMessage(d *deviceengine.Device) string {
 		if event.Kind == deviceengine.EventMessage {
 			return string(event.Plaintext)
 		}
-		if event.Kind != deviceengine.EventJoined {
+		if event.Kind != deviceengine.EventJoined && event.Kind != deviceengine.EventMembersChanged {
 			s.t.Fatalf("unexpected event %+v", event)
 		}
 	}

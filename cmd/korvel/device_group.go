@@ -129,6 +129,11 @@ func (s *deviceSession) printEvents(ctx context.Context, _ []string) error {
 			fields = append(fields, "text", string(event.Plaintext))
 		case device.EventGap:
 			fields = append(fields, "last_sequence", event.LastSequence)
+		case device.EventMembersChanged:
+			fields = append(fields, "changes", event.Changes)
+		}
+		if !event.Time.IsZero() {
+			fields = append(fields, "time", formatUnixMilliseconds(event.Time.UnixMilli()))
 		}
 		if err := s.printRecord(fields...); err != nil {
 			return err

@@ -79,4 +79,10 @@ func TestDeviceCommands(t *testing.T) {
 	requireSubstring(runCommand("ama", "receive", "--json"), `"text":"recovered"`)
 	runCommand("ama", "remove", group, "kofi")
 	requireSubstring(runCommand("ama", "groups", "--json"), `"members":["ama"]`)
+	requireSubstring(runCommand("ama", "receive", "--json"), `"changes":[{"user":"kofi","kind":"removed"}]`)
+	requireSubstring(runCommand("replacement", "receive"), `members_changed  ama  [removed "kofi"]  20`)
+	runCommand("ama", "leave", group)
+	if output := runCommand("ama", "groups"); output != "" {
+		t.Fatalf("groups printed %q after the last member left", output)
+	}
 }

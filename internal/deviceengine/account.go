@@ -53,6 +53,8 @@ type account struct {
 	reservationCount int
 	revocations      map[ID]*korvelv1.RevocationStatus
 	awaitsCredential bool
+	// lastResortSequence is the latest head at which the service had a current last-resort KeyPackage.
+	lastResortSequence uint64
 	// doneCount is the count of the latest revocation that was done at the membership cursor.
 	doneCount uint64
 	// epochsDeadline is until when the device waits for missed epochs after an inner resync.
@@ -107,7 +109,7 @@ func (a *account) trustIssuers() error {
 		}
 	}
 	for _, key := range keys {
-		if err := a.device.config.Shared.trustIssuer(key); err != nil {
+		if err := a.device.trust.trustIssuer(key); err != nil {
 			return err
 		}
 	}
@@ -267,6 +269,9 @@ func (c *accountChange) apply(update *korvelv1.AccountUpdate) error {
 			c.save(c.changes)
 		}
 	}()
+	if update.HasLastResort {
+		c.lastResortSequence = max(c.lastResortSequence, update.HeadSequence)
+	}
 	if update.RevocationCount > c.stored.RevocationCount {
 		c.stored.RevocationCount = update.RevocationCount
 		c.device.refresher.recordProgress()

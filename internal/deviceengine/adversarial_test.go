@@ -255,7 +255,7 @@ func TestWrongExternalKeyIsReplaced(t *testing.T) {
 	h.requireSuccess(phone.WatchRevocation(h.ctx, laptop.ID(), nil))
 	h.requireSuccess(phone.Send(h.ctx, group, nil))
 	for _, expected := range []deviceengine.EventKind{deviceengine.EventJoined, deviceengine.EventMessage} {
-		if event, err := colleague.Receive(h.ctx); err != nil || event.Kind != expected {
+		if event, err := h.receiveOtherEvent(colleague); err != nil || event.Kind != expected {
 			t.Fatalf("event is %+v, %v, expected kind %v", event, err, expected)
 		}
 	}

@@ -8,8 +8,8 @@ import (
 // AdvanceEpochAges makes every derivation epoch older by duration, then runs the maintenance.
 func (d *Device) AdvanceEpochAges(ctx context.Context, duration time.Duration) error {
 	d.account.mutex.Lock()
-	for id := range d.account.stored.EpochSeenUnixMs {
-		d.account.stored.EpochSeenUnixMs[id] -= duration.Milliseconds()
+	for id := range d.account.stored.EpochStartUnixMs {
+		d.account.stored.EpochStartUnixMs[id] -= duration.Milliseconds()
 	}
 	d.account.mutex.Unlock()
 	return d.runMaintenance(ctx)

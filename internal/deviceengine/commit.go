@@ -184,7 +184,9 @@ func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Confl
 	}
 	var held [][]byte
 	for _, record := range conflict.GetProposals() {
-		held = append(held, record.Body)
+		if _, err := parseProposal(record.Body, mls.SenderMember, mls.ProposalUpdate); err == nil {
+			held = append(held, record.Body)
+		}
 	}
 	options, err := t.buildCommitOptions(plan, held)
 	if err != nil {
@@ -326,7 +328,7 @@ func (g *group) submit(ctx context.Context, prepared *submission) (attemptResult
 	})
 	record := &korvelv1.Record{
 		Sequence: reply.Sequence, Kind: korvelv1.Record_COMMIT, Epoch: attempt.Epoch, User: d.User(), Body: attempt.Commit,
-		Proposals: prepared.heldProposals,
+		Proposals: prepared.heldProposals, UnixMs: d.clock.readTime().UnixMilli(),
 	}
 	g.enqueue(reply.Sequence, []*korvelv1.Record{record}, math.MaxInt)
 	return attemptResult{accepted: Position{reply.Sequence, attempt.Epoch}}, nil

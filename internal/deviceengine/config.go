@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/mls"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
@@ -105,27 +103,24 @@ func (c *Config) applyDefaults() error {
 // Shared holds what the devices of one process and one service may share: trusted issuer keys,
 // validated public trees, signature results and the CPU limiter. It holds no secret.
 type Shared struct {
-	limiter *cpuLimiter
-	// A tree of a device with a store loads from that store, so only volatileConfig has the cache.
-	volatileConfig, storedConfig *mls.Config
-	downloadMutexes              [downloadMutexCount]contextMutex
+	limiter         *cpuLimiter
+	cacheEntries    int
+	downloadMutexes [downloadMutexCount]contextMutex
 	// parsedCommits is a direct-mapped cache. It is empty without an mls cache.
 	parsedCommits []atomic.Pointer[parsedCommit]
 	commits       atomic.Pointer[sharedCommits]
 
-	mutex      sync.Mutex
-	issuerKeys []ed25519.PublicKey
-	keySet     atomic.Pointer[credential.KeySet]
+	mutex        sync.Mutex
+	trustDomains map[string]*trustDomain
 }
 
 // NewShared returns a Shared whose cache holds cacheEntries results. Only devices without a store
 // use the cache.
 func NewShared(cacheEntries int) *Shared {
-	s := &Shared{limiter: newCPULimiter(runtime.GOMAXPROCS(0))}
-	config := mls.Config{Identity: readIdentity, ValidateCredential: s.validateLeaf, MaxPastEpochs: korvelv1.MessageEpochWindow}
-	s.storedConfig, s.volatileConfig = new(config), new(config)
+	s := &Shared{
+		limiter: newCPULimiter(runtime.GOMAXPROCS(0)), cacheEntries: cacheEntries, trustDomains: map[string]*trustDomain{},
+	}
 	if cacheEntries > 0 {
-		s.volatileConfig.Cache = mls.NewCache(cacheEntries)
 		// Most receivers of a commit hold a slot only to wait for the one that verifies it.
 		s.limiter.slotCount *= 4
 		s.parsedCommits = make([]atomic.Pointer[parsedCommit], parsedCommitCount)
@@ -154,59 +149,40 @@ func (s *Shared) CountQueuedJobs() (count int) {
 }
 
 type parsedCommit struct {
-	body    []byte
-	message *mls.Message
+	body        []byte
+	message     *mls.Message
+	changesOnce sync.Once
+	changes     []MemberChange
+}
+
+// getCommitSlot returns the cache slot of the commit body, or nil if it has none.
+func (s *Shared) getCommitSlot(body []byte) *atomic.Pointer[parsedCommit] {
+	if len(s.parsedCommits) == 0 || len(body) < 4 {
+		return nil
+	}
+	// A commit ends with a MAC, which is uniformly distributed.
+	return &s.parsedCommits[binary.BigEndian.Uint32(body[len(body)-4:])%parsedCommitCount]
+}
+
+func (s *Shared) findParsedCommit(body []byte) *parsedCommit {
+	if slot := s.getCommitSlot(body); slot != nil {
+		if cached := slot.Load(); cached != nil && bytes.Equal(cached.body, body) {
+			return cached
+		}
+	}
+	return nil
 }
 
 // parseCommit parses body once for all the devices that receive it.
 func (s *Shared) parseCommit(body []byte) (*mls.Message, error) {
-	if len(s.parsedCommits) == 0 || len(body) < 4 {
-		return mls.ParseMessage(body)
-	}
-	// A commit ends with a MAC, which is uniformly distributed.
-	slot := &s.parsedCommits[binary.BigEndian.Uint32(body[len(body)-4:])%parsedCommitCount]
-	if cached := slot.Load(); cached != nil && bytes.Equal(cached.body, body) {
+	if cached := s.findParsedCommit(body); cached != nil {
 		return cached.message, nil
 	}
 	message, err := mls.ParseMessage(body)
-	if err == nil {
-		slot.Store(&parsedCommit{body, message})
+	if slot := s.getCommitSlot(body); slot != nil && err == nil {
+		slot.Store(&parsedCommit{body: body, message: message})
 	}
 	return message, err
-}
-
-// trustIssuer adds key to the keys that may sign credentials.
-func (s *Shared) trustIssuer(key ed25519.PublicKey) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if slices.ContainsFunc(s.issuerKeys, func(known ed25519.PublicKey) bool { return known.Equal(key) }) {
-		return nil
-	}
-	keys := append(slices.Clip(s.issuerKeys), key)
-	keySet, err := credential.NewKeySet(keys...)
-	if err != nil {
-		return err
-	}
-	s.issuerKeys = keys
-	s.keySet.Store(keySet)
-	return nil
-}
-
-func (s *Shared) verifyCredential(identity, signingKey []byte) (*credential.Credential, error) {
-	keySet := s.keySet.Load()
-	if keySet == nil {
-		return nil, credential.ErrUnknownIssuer
-	}
-	return keySet.VerifyLeaf(identity, signingKey)
-}
-
-// validateLeaf verifies the credential of leaf and enforces I3 against previous.
-func (s *Shared) validateLeaf(leaf, previous *mls.LeafNode) error {
-	next, err := s.verifyCredential(leaf.Credential.Identity, leaf.SignatureKey)
-	if err != nil || previous == nil {
-		return err
-	}
-	return credential.CheckSuccessor(readCredential(previous.Credential), next)
 }
 
 // readCredential parses a leaf's credential without verification. It returns the zero credential

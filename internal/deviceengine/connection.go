@@ -38,9 +38,12 @@ type connection struct {
 	headsKnown, accountKnown         chan struct{}
 	markHeadsKnown, markAccountKnown func()
 	hasResumed                       atomic.Bool
-	maintenanceTimer                 *time.Timer
-	backgroundWindow                 requestWindow
-	refreshWindows                   refreshWindows
+	// timeKnown is closed after the first authentication, which sets the device's clock.
+	timeKnown        chan struct{}
+	markTimeKnown    func()
+	maintenanceTimer *time.Timer
+	backgroundWindow requestWindow
+	refreshWindows   refreshWindows
 
 	// mutex orders addWork before the Wait that follows close.
 	mutex      sync.RWMutex
@@ -78,6 +81,7 @@ func (c *connection) close(cause error) {
 	c.maintenanceTimer.Stop()
 	c.markHeadsKnown()
 	c.markAccountKnown()
+	c.markTimeKnown()
 }
 
 // Connect resumes work after Disconnect. It does not wait for the network.
@@ -93,12 +97,15 @@ func (d *Device) Connect() {
 	}
 	c.headsKnown, c.markHeadsKnown = newLatch()
 	c.accountKnown, c.markAccountKnown = newLatch()
+	c.timeKnown, c.markTimeKnown = newLatch()
 	c.maintenanceTimer = time.AfterFunc(math.MaxInt64, func() { d.scheduleTask(&d.maintenanceTask, d.runMaintenance) })
 	c.ctx, c.cancel = context.WithCancelCause(d.ctx)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.session = d.config.Client.OpenSession(d.User(), d.key, transport.Handler{
 		Connected: func(hello *korvelv1.Hello, response *korvelv1.AuthenticateResponse) {
+			d.clock.setTime(response.GetUnixMs())
+			c.markTimeKnown()
 			if response.GetState() == korvelv1.Device_ACTIVE && d.isEnrolled.Load() {
 				c.spawn(func() { d.resume(c, hello) })
 			}
@@ -205,6 +212,10 @@ func (d *Device) call(ctx context.Context, request *korvelv1.Request) (*korvelv1
 		return nil, err
 	}
 	response, err := c.session.Call(ctx, request)
+	if err == nil && !d.clock.isSet() {
+		// A response can overtake the handler of the authentication that preceded it.
+		err = waitForChannel(ctx, c.timeKnown)
+	}
 	if err == nil {
 		return response, nil
 	}

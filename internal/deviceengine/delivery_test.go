@@ -98,7 +98,7 @@ func TestOwnCommitsAreRecognisedAfterCrashes(t *testing.T) {
 	h.requireNoError(member.SyncGroup(h.ctx, group))
 	h.requireSuccess(member.Send(h.ctx, group, []byte("after")))
 	h.receiveEvent(committer, deviceengine.EventJoined)
-	if event, err := committer.Receive(h.ctx); err != nil || string(event.Plaintext) != "after" || event.Epoch < 3 {
+	if event, err := h.receiveOtherEvent(committer); err != nil || string(event.Plaintext) != "after" || event.Epoch < 3 {
 		t.Fatalf("received %+v and error %v, expected the message after several commits, with no gap or resync", event, err)
 	}
 }

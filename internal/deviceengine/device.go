@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +26,8 @@ type ID = credential.DeviceID
 type Device struct {
 	config     Config
 	key        ed25519.PrivateKey
+	trust      *trustDomain
+	clock      *serviceClock
 	mlsConfig  *mls.Config
 	keyring    *virtualclient.Keyring
 	account    *account
@@ -55,9 +56,10 @@ func newDevice(config Config, stored *storepb.Account) *Device {
 	config.User, config.Name = stored.User, stored.DeviceName
 	d := &Device{config: config, key: ed25519.NewKeyFromSeed(stored.DeviceKeySeed), groups: map[GroupID]*group{}}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
-	d.mlsConfig = config.Shared.volatileConfig
+	d.trust, d.clock = config.Shared.getTrustDomain(config.IssuerKeys), &serviceClock{}
+	d.mlsConfig = d.trust.buildMLSConfig(d.clock, config.Store != nil)
 	if config.Store != nil {
-		d.mlsConfig, d.writer = config.Shared.storedConfig, persist.NewWriter(config.Store, d.stop)
+		d.writer = persist.NewWriter(config.Store, d.stop)
 	}
 	d.keyring = virtualclient.NewKeyring(d.mlsConfig)
 	d.account = &account{device: d, stored: stored, pending: map[string]*virtualclient.Transition{}}
@@ -195,27 +197,6 @@ func (d *Device) Close() error {
 	}
 	d.saveKeyring()
 	return d.writer.Close()
-}
-
-func (d *Device) findGroup(id GroupID) *group {
-	d.groupsMutex.RLock()
-	defer d.groupsMutex.RUnlock()
-	return d.groups[id]
-}
-
-func (d *Device) getOrAddGroup(id GroupID) *group {
-	d.groupsMutex.Lock()
-	defer d.groupsMutex.Unlock()
-	if d.groups[id] == nil {
-		d.groups[id] = &group{device: d, id: id}
-	}
-	return d.groups[id]
-}
-
-func (d *Device) getGroups() []*group {
-	d.groupsMutex.RLock()
-	defer d.groupsMutex.RUnlock()
-	return slices.Collect(maps.Values(d.groups))
 }
 
 func (d *Device) scheduleGroups() {

@@ -56,14 +56,23 @@ func connectUnenrolled(ctx context.Context, config Config) (*Device, error) {
 	stored.DeviceName = config.Name
 	d := newDevice(config, stored)
 	d.Connect()
-	hello, err := d.connection.Load().session.WaitForHello(ctx)
-	if err == nil {
-		err = d.account.applyHello(hello)
-	}
-	if err != nil {
-		return nil, errors.Join(translateError(err), d.Close())
+	if err := d.waitForService(ctx); err != nil {
+		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
+}
+
+// waitForService returns once the device has the service's time and public keys.
+func (d *Device) waitForService(ctx context.Context) error {
+	c := d.connection.Load()
+	hello, err := c.session.WaitForHello(ctx)
+	if err != nil {
+		return translateError(err)
+	}
+	if err := waitForChannel(ctx, c.timeKnown); err != nil {
+		return err
+	}
+	return d.account.applyHello(hello)
 }
 
 func generateRandomBytes(count int) []byte {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/deviceengine/persist"
@@ -31,10 +32,13 @@ const (
 	// EventMalformedCommit reports a commit of Sender that this device cannot process. The
 	// device recovers by itself.
 	EventMalformedCommit
+	// EventMembersChanged reports a commit of Sender that added, removed or replaced leaves.
+	EventMembersChanged
 )
 
 var eventKindNames = map[EventKind]string{
 	EventMessage: "message", EventGap: "gap", EventJoined: "joined", EventRemoved: "removed", EventMalformedCommit: "malformed_commit",
+	EventMembersChanged: "members_changed",
 }
 
 // String returns the kind's name in snake case.
@@ -53,6 +57,10 @@ type Event struct {
 	LastSequence uint64
 	Sender       string
 	Plaintext    []byte
+	// Changes belongs to an EventMembersChanged, and must not be modified.
+	Changes []MemberChange
+	// Time is when the service accepted the commit that caused the event, or zero.
+	Time time.Time
 
 	inboxIndex uint64
 }
@@ -139,10 +147,7 @@ func (d *Device) publish(changes []store.Change, events []Event) {
 	var batch *persist.Batch
 	if d.writer != nil {
 		for offset, event := range events {
-			changes = append(changes, encodeChange(formatInboxKey(d.inbox.lastIndex+1+uint64(offset)), &storepb.Event{
-				Kind: uint32(event.Kind), GroupId: event.Group[:], Sequence: event.Sequence, LastSequence: event.LastSequence,
-				Epoch: event.Epoch, Sender: event.Sender, Plaintext: event.Plaintext,
-			}))
+			changes = append(changes, encodeChange(formatInboxKey(d.inbox.lastIndex+1+uint64(offset)), encodeEvent(event)))
 		}
 		batch = d.writer.Enqueue(changes)
 	}
@@ -219,12 +224,43 @@ func (d *Device) readEvent(entry inboxEntry) (Event, error) {
 	if err := stored.UnmarshalVT(value); err != nil {
 		return Event{}, fmt.Errorf("%w: decoding inbox entry %d: %w", ErrStorage, entry.index, err)
 	}
+	event := decodeEvent(&stored)
+	event.inboxIndex = entry.index
+	return event, nil
+}
+
+func encodeEvent(event Event) *storepb.Event {
+	stored := &storepb.Event{
+		Kind: uint32(event.Kind), GroupId: event.Group[:], Sequence: event.Sequence, LastSequence: event.LastSequence,
+		Epoch: event.Epoch, Sender: event.Sender, Plaintext: event.Plaintext,
+	}
+	if !event.Time.IsZero() {
+		stored.UnixMs = event.Time.UnixMilli()
+	}
+	for _, change := range event.Changes {
+		stored.Changes = append(stored.Changes, &storepb.MemberChange{User: change.User, Kind: uint32(change.Kind)})
+	}
+	return stored
+}
+
+func decodeEvent(stored *storepb.Event) Event {
 	event := Event{
 		Kind: EventKind(stored.Kind), Sequence: stored.Sequence, LastSequence: stored.LastSequence, Epoch: stored.Epoch,
-		Sender: stored.Sender, Plaintext: stored.Plaintext, inboxIndex: entry.index,
+		Sender: stored.Sender, Plaintext: stored.Plaintext, Time: decodeTime(stored.UnixMs),
 	}
 	copy(event.Group[:], stored.GroupId)
-	return event, nil
+	for _, change := range stored.Changes {
+		event.Changes = append(event.Changes, MemberChange{change.User, MemberChangeKind(change.Kind)})
+	}
+	return event
+}
+
+// decodeTime returns the zero Time for zero.
+func decodeTime(unixMs int64) time.Time {
+	if unixMs == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(unixMs)
 }
 
 // Acknowledge durably deletes events, which Receive returned, from the inbox. One call costs one

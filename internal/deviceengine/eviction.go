@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"korvel.example/korvel/internal/escrow"
 	"korvel.example/korvel/mls"
@@ -24,7 +23,7 @@ type evictionReader struct {
 }
 
 type escrowedEpoch struct {
-	// public is nil until a message needs it or it follows from the previous epoch.
+	// public is nil until a record needs it or it follows from the previous epoch.
 	public *mls.PublicGroup
 	// proposals are those of the service.
 	proposals [][]byte
@@ -72,6 +71,10 @@ func (r *evictionReader) applyRecord(ctx context.Context, record *korvelv1.Recor
 			return err
 		}
 		epoch.isLoaded = true
+	} else if record.Kind == korvelv1.Record_COMMIT {
+		if err := r.loadPublicState(ctx, record.Epoch, epoch); err != nil && !isUnusable(err) {
+			return err
+		}
 	}
 	return g.device.config.Shared.limiter.run(ctx, func() error {
 		return g.update(func(t *transaction) error {
@@ -87,7 +90,9 @@ func (r *evictionReader) applyRecord(ctx context.Context, record *korvelv1.Recor
 					t.reportGap(record.Sequence)
 				}
 			case korvelv1.Record_COMMIT:
-				r.getEpoch(record.Epoch + 1).public = epoch.followCommit(record)
+				if epoch.public != nil {
+					r.getEpoch(record.Epoch + 1).public = t.followPublicCommit(epoch.public, record, epoch.proposals)
+				}
 				delete(r.epochs, record.Epoch-korvelv1.MessageEpochWindow)
 			default:
 				epoch.proposals = append(epoch.proposals, record.Body)
@@ -108,13 +113,18 @@ func (r *evictionReader) loadDeposit(ctx context.Context, number uint64, epoch *
 	if err != nil {
 		return markUnusable(err)
 	}
-	if epoch.public == nil {
-		if epoch.public, err = g.downloadEpoch(ctx, number); err != nil {
-			return err
-		}
+	if err := r.loadPublicState(ctx, number, epoch); err != nil {
+		return err
 	}
 	epoch.messages, err = epoch.public.NewMessageReader(messageKeys)
 	return markUnusable(err)
+}
+
+func (r *evictionReader) loadPublicState(ctx context.Context, number uint64, epoch *escrowedEpoch) (err error) {
+	if epoch.public == nil {
+		epoch.public, err = r.group.downloadEpoch(ctx, number)
+	}
+	return err
 }
 
 // downloadEpoch returns the validated public state of a past epoch.
@@ -129,19 +139,6 @@ func (g *group) downloadEpoch(ctx context.Context, epoch uint64) (*mls.PublicGro
 		return nil, fmt.Errorf("%w: GroupInfo has epoch %d, expected %d", errInvalidResponse, public.Epoch(), epoch)
 	}
 	return public, err
-}
-
-// followCommit returns the next epoch, or nil if that must be downloaded.
-func (e *escrowedEpoch) followCommit(record *korvelv1.Record) *mls.PublicGroup {
-	if e.public == nil {
-		return nil
-	}
-	messages, err := parseMessages(slices.Concat([][]byte{record.Body}, e.proposals, record.Proposals))
-	if err != nil {
-		return nil
-	}
-	next, _, _ := e.public.ProcessCommit(messages[0], messages[1:])
-	return next
 }
 
 func (e *escrowedEpoch) decryptMessage(record *korvelv1.Record) ([]byte, error) {

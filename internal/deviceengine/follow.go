@@ -49,8 +49,10 @@ func (g *group) followLog(ctx context.Context) (err error) {
 
 func (t *transaction) applyIndexedRemoval() error {
 	if view := t.group.getView(); view.needsRemoval() {
-		t.reportGap(view.membership.Sequence - 1)
-		t.status, t.sequence = statusRemoved, max(t.sequence, view.membership.Sequence)
+		sequence := view.getLatestRemoval()
+		t.reportGap(sequence - 1)
+		t.dropState(statusRemoved, 0)
+		t.sequence = max(t.sequence, sequence)
 		t.addEvent(EventRemoved, &korvelv1.Record{Sequence: t.sequence}, nil)
 	}
 	return nil
@@ -148,6 +150,9 @@ func (g *group) fetchRecords(ctx context.Context, maxBytes uint32) error {
 			return err
 		}
 	}
+	if fetched.GetIsRemoved() {
+		g.updateView(func(view *groupView) { view.reportedRemoval = max(view.reportedRemoval, fetched.HeadSequence) })
+	}
 	g.shareCommits(records)
 	g.enqueue(fetched.GetHeadSequence(), records, math.MaxInt)
 	if len(records) == 0 && !isRefused && lastMissing < view.head {
@@ -188,6 +193,11 @@ func (g *group) activateState(ctx context.Context, mayAwaitRepair bool) error {
 		}
 		if err := g.catchUp(ctx); err != nil {
 			return err
+		}
+		if view := g.getView(); view.status == statusActive && view.needsRemoval() {
+			if err := g.update((*transaction).applyIndexedRemoval); err != nil {
+				return err
+			}
 		}
 		if view := g.getView(); mayAwaitRepair && view.awaitsRepair() {
 			if err := g.awaitRepair(ctx); err != nil {

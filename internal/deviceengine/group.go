@@ -71,7 +71,7 @@ type progress struct {
 	revocationCount, credentialEpoch uint64
 	// repairTime is when a lost group resyncs, or an active group commits the service's proposals
 	// or replaces a wrong GroupInfo.
-	// updateTime is when the leaf is updated. Both are Unix milliseconds, and zero if not set.
+	// updateTime is when the leaf is updated. Both are Unix milliseconds of the service, and zero if not set.
 	repairTime, updateTime int64
 	// lockoutEpoch, if not zero, is the epoch whose leaves a malformed commit may have locked out.
 	lockoutEpoch uint64
@@ -86,6 +86,8 @@ type groupView struct {
 	head uint64
 	// reportedJoin is the sequence of the latest join that the group has reported.
 	reportedJoin uint64
+	// reportedRemoval is the sequence at which, according to the group, the membership ended.
+	reportedRemoval uint64
 	// unusableJoin is the sequence of the latest join that the device could not follow.
 	unusableJoin uint64
 	// resyncSequence and acceptedCount describe this device's accepted commits, applied or not.
@@ -105,7 +107,7 @@ func (v groupView) isMember() bool {
 	case statusActive:
 		return true
 	case statusRemoved:
-		return isIndexed && v.membership.Sequence >= v.sequence
+		return isIndexed && v.membership.Sequence >= v.sequence && v.membership.Sequence > v.reportedRemoval
 	default:
 		return isIndexed
 	}
@@ -120,8 +122,20 @@ func (v groupView) needsJoin() bool {
 	return v.status != statusActive && v.getLatestJoin() >= v.sequence && v.getLatestJoin() > v.unusableJoin
 }
 
+// getLatestRemoval returns the sequence of the user's latest known removal, or zero.
+func (v groupView) getLatestRemoval() uint64 {
+	if v.membership.GetState() == korvelv1.Membership_REMOVED {
+		return max(v.membership.Sequence, v.reportedRemoval)
+	}
+	return v.reportedRemoval
+}
+
 // needsRemoval reports a removal that the device cannot read in the log.
 func (v groupView) needsRemoval() bool {
+	if v.status == statusActive {
+		// The service removes the last member without a commit.
+		return v.sequence != 0 && v.sequence == v.getLatestRemoval()
+	}
 	return v.status == statusLost && !v.needsJoin() && v.membership.GetState() == korvelv1.Membership_REMOVED
 }
 
@@ -162,6 +176,9 @@ func (v groupView) getUpkeepTime() (dueTime int64, isNeeded bool) {
 type group struct {
 	device *Device
 	id     GroupID
+	// callCount and isPermanent are guarded by Device.groupsMutex.
+	callCount   int32
+	isPermanent bool
 
 	// commitMutex serialises this device's commits, except refreshes and repairs, which wait for nothing.
 	commitMutex, joinMutex             contextMutex
@@ -280,7 +297,7 @@ func (g *group) schedule() {
 }
 
 func (g *group) scheduleUpkeep(dueTime int64) {
-	delay := time.Until(time.UnixMilli(dueTime))
+	delay := time.UnixMilli(dueTime).Sub(g.device.clock.readTime())
 	if delay <= 0 && g.getView().isLockedOut() {
 		g.device.scheduleTask(&g.repairTask, g.repairGroup)
 	} else if delay <= 0 {
@@ -290,9 +307,17 @@ func (g *group) scheduleUpkeep(dueTime int64) {
 		defer g.mutex.Unlock()
 		if g.timerTime != dueTime {
 			g.timerTime = dueTime
-			time.AfterFunc(delay+time.Millisecond, g.schedule)
+			time.AfterFunc(delay+time.Millisecond, g.handleTimer)
 		}
 	}
+}
+
+// handleTimer allows another timer for the same due time, because the clock may have been set back.
+func (g *group) handleTimer() {
+	g.mutex.Lock()
+	g.timerTime = 0
+	g.mutex.Unlock()
+	g.schedule()
 }
 
 // call sends request for this group.

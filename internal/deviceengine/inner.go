@@ -123,7 +123,7 @@ func (d *Device) verifyEpochCredential(epoch *virtualclient.Epoch, encoded []byt
 	if epoch == nil || len(encoded) == 0 {
 		return nil, fmt.Errorf("%w: inner commit has no derivation epoch or no credential", errInvalidResponse)
 	}
-	issued, err := d.config.Shared.verifyCredential(encoded, epoch.SigningPublicKey())
+	issued, err := d.trust.verifyCredential(encoded, epoch.SigningPublicKey())
 	if err != nil {
 		return nil, err
 	} else if issued.User != d.User() || !bytes.Equal(issued.EpochID, epoch.ID()) {

@@ -2,6 +2,7 @@ package deviceengine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,9 @@ type joinedState struct {
 	// previousMemberSequence is the user's last record before sequence, which the device may have missed.
 	previousMemberSequence uint64
 	externalKey            []byte
+	// committer made the join at unixMs. Neither is known for a state that a sibling transferred.
+	committer string
+	unixMs    int64
 	// evictionSequence is not zero if the join ends an eviction.
 	evictionSequence uint64
 }
@@ -137,6 +141,7 @@ func (g *group) followJoin(ctx context.Context, view groupView, join *korvelv1.G
 	joined, err := follow(ctx, join)
 	if err == nil {
 		joined.sequence, joined.previousMemberSequence, joined.externalKey = join.Sequence, join.PreviousMemberSequence, join.ExternalPub
+		joined.committer, joined.unixMs = cmp.Or(joined.committer, g.device.User()), join.UnixMs
 		joined.evictionSequence = join.EvictionSequence
 	} else if join.GetKind() == korvelv1.GetJoinResponse_WELCOME && isSecretDefect(err) {
 		err = &malformedWelcomeError{err, epoch}
@@ -163,7 +168,11 @@ func (g *group) followWelcome(ctx context.Context, join *korvelv1.GetJoinRespons
 	} else if joined.Group.Epoch() != join.TreeEpoch {
 		return nil, fmt.Errorf("%w: Welcome has epoch %d, expected %d", errUnusableJoin, joined.Group.Epoch(), join.TreeEpoch)
 	}
-	return &joinedState{Joined: *joined}, nil
+	signer, err := tree.Leaf(welcome.GroupInfo.Signer) // Join has verified its signature.
+	if err != nil {
+		return nil, err
+	}
+	return &joinedState{Joined: *joined, committer: readCredential(signer.Credential).User}, nil
 }
 
 func parseWelcome(data []byte) (*mls.Welcome, error) {
@@ -275,7 +284,7 @@ func (t *transaction) adoptJoin(joined *joinedState) error {
 	} else if ownLeaf.Source == mls.LeafSourceKeyPackage {
 		t.scheduleSelfUpdate(min(firstUpdateDelay, t.group.device.config.SelfUpdateInterval), updateDelayPerMember)
 	}
-	t.addEvent(EventJoined, &korvelv1.Record{Sequence: t.sequence, Epoch: t.epoch}, nil)
+	t.addEvent(EventJoined, &korvelv1.Record{Sequence: t.sequence, Epoch: t.epoch, User: joined.committer, UnixMs: joined.unixMs}, nil)
 	t.group.device.observe(Observation{
 		Kind: ObservedJoin, Group: t.group.id, Sequence: t.sequence, Epoch: t.epoch, EpochAuthenticator: t.mls.EpochAuthenticator(),
 	})
@@ -290,7 +299,8 @@ func (d *Device) CreateGroup(ctx context.Context) (GroupID, error) {
 
 // CreateGroupWithID is CreateGroup with an ID that the caller chose.
 func (d *Device) CreateGroupWithID(ctx context.Context, id GroupID) error {
-	g := d.getOrAddGroup(id)
+	g := d.acquireGroup(id)
+	defer g.release()
 	if err := g.joinMutex.lock(ctx); err != nil {
 		return err
 	}
@@ -317,6 +327,7 @@ func (d *Device) CreateGroupWithID(ctx context.Context, id GroupID) error {
 			d.consumeIfRefused(created.Operation, err)
 			return err
 		}
-		return g.update(func(t *transaction) error { return t.adoptJoin(&joinedState{Joined: *created, sequence: 1}) })
+		joined := &joinedState{Joined: *created, sequence: 1, committer: d.User(), unixMs: d.clock.readTime().UnixMilli()}
+		return g.update(func(t *transaction) error { return t.adoptJoin(joined) })
 	})
 }

@@ -14,6 +14,9 @@ import (
 // maxReplenishDelay spreads the siblings' reactions to a low pool, so that usually one uploads.
 const maxReplenishDelay = 500 * time.Millisecond
 
+// lastResortLifetime bounds how long a user with no device online can be invited.
+const lastResortLifetime = 360 * 24 * time.Hour
+
 // KeyPackage is a claimed KeyPackage, with which User can be added to one group.
 type KeyPackage struct {
 	User string
@@ -70,7 +73,9 @@ func (d *Device) uploadKeyPackages(ctx context.Context, count int, includesLastR
 }
 
 func (d *Device) uploadBatch(ctx context.Context, generation generation, options virtualclient.KeyPackageOptions) error {
-	request := &korvelv1.UploadKeyPackagesRequest{}
+	request, now := &korvelv1.UploadKeyPackagesRequest{}, d.clock.readTime()
+	options.Lifetime = mls.NewLifetime(now, mls.DefaultLifetime)
+	options.LastResortLifetime = mls.NewLifetime(now, lastResortLifetime)
 	err := d.config.Shared.limiter.run(ctx, func() error {
 		batch, err := d.keyring.CreateKeyPackages(generation.Generation, options)
 		if err != nil {

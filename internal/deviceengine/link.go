@@ -62,7 +62,7 @@ func (l *Link) register(ctx context.Context) error {
 	err := a.update(func() (err error) {
 		if len(a.stored.JoinRequest) > 0 {
 			l.request, err = virtualclient.ParseJoinRequest(a.stored.JoinRequest)
-		} else if l.request, err = virtualclient.CreateJoinRequest(d.key); err == nil {
+		} else if l.request, err = virtualclient.CreateJoinRequestAt(d.key, d.clock.readTime()); err == nil {
 			a.stored.JoinRequest = l.request.Marshal()
 		}
 		return err
@@ -178,7 +178,7 @@ func (g *group) importState(ctx context.Context, transferred *virtualclient.Tran
 			err = t.adoptJoin(&joinedState{Joined: virtualclient.Joined{Group: imported}, sequence: cursor.Sequence})
 		}
 		if err == nil {
-			t.addProposals(cursor.Proposals...)
+			err = t.addProposals(cursor.Proposals...)
 		}
 		return err
 	})
@@ -246,7 +246,8 @@ func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, m
 	if _, err := a.device.exportGroups(transfer, minEpochs); err != nil {
 		return err
 	}
-	request, err := a.prepareInnerCommit(virtualclient.InnerChange{Add: keyPackage, Transfer: transfer})
+	change := virtualclient.InnerChange{Add: keyPackage, Now: a.device.clock.readTime(), Transfer: transfer}
+	request, err := a.prepareInnerCommit(change)
 	// The transfer lacks the derivation epoch of an inner commit that arrived meanwhile.
 	if request != nil && err == nil && readLocked(a, func() bool { return a.inner == inner }) {
 		_, err = a.submitInnerCommit(ctx, request)

@@ -16,7 +16,8 @@ const (
 	maintenanceInterval = time.Minute
 	// innerUpdateFactor is the lifetime of a derivation epoch in units of SelfUpdateInterval.
 	innerUpdateFactor = 4
-	// keyPackageRetention exceeds the lifetime of a KeyPackage.
+	// keyPackageRetention exceeds the lifetime of a single-use KeyPackage, and the time for which the
+	// service accepts a last-resort one after its replacement.
 	keyPackageRetention = 90 * 24 * time.Hour
 )
 
@@ -26,7 +27,7 @@ func (g *group) runUpkeep(ctx context.Context) error {
 	isObsolete := func(view groupView) bool {
 		dueTime, isNeeded := view.getUpkeepTime()
 		// A stale leaf is left to the refresh, which may be a sibling's.
-		return !isNeeded || dueTime > time.Now().UnixMilli() || view.isStale(g.device.account.revocationCount.Load())
+		return !isNeeded || dueTime > g.device.clock.readTime().UnixMilli() || view.isStale(g.device.account.revocationCount.Load())
 	}
 	if err := g.device.waitUntilResumed(ctx); err != nil || isObsolete(g.getView()) {
 		return err
@@ -51,7 +52,9 @@ func (d *Device) runMaintenance(ctx context.Context) error {
 	if d.config.Hooks.DisableRefresh {
 		return nil
 	}
-	d.account.dropUnusedEpochs()
+	if err := d.account.dropUnusedEpochs(ctx); err != nil {
+		return err
+	}
 	return d.account.updateOldEpoch(ctx)
 }
 
@@ -65,24 +68,28 @@ func (d *Device) scheduleMaintenance() {
 	}
 }
 
-// getEpochAge returns the time since the device first saw the derivation epoch id.
-func (a *account) getEpochAge(id []byte) time.Duration {
+// getEpochAge returns the time from when the service had no last-resort KeyPackage of an epoch before
+// the derivation epoch id, until now. It is zero while the service may have one.
+func (a *account) getEpochAge(id []byte, now time.Time) time.Duration {
 	key := hex.EncodeToString(id)
-	if a.stored.EpochSeenUnixMs == nil {
-		a.stored.EpochSeenUnixMs = map[string]int64{}
+	if a.stored.EpochStartUnixMs[key] != 0 {
+		return now.Sub(time.UnixMilli(a.stored.EpochStartUnixMs[key]))
 	}
-	if a.stored.EpochSeenUnixMs[key] == 0 {
-		a.stored.EpochSeenUnixMs[key] = time.Now().UnixMilli()
+	if a.lastResortSequence >= a.stored.Sequence {
+		if a.stored.EpochStartUnixMs == nil {
+			a.stored.EpochStartUnixMs = map[string]int64{}
+		}
+		a.stored.EpochStartUnixMs[key] = now.UnixMilli()
 		a.save(nil)
 	}
-	return time.Since(time.UnixMilli(a.stored.EpochSeenUnixMs[key]))
+	return 0
 }
 
 // updateOldEpoch starts a new derivation epoch when the current one is old, so that its skipped
 // generations can be deleted in time.
 func (a *account) updateOldEpoch(ctx context.Context) error {
-	maxAge := innerUpdateFactor * a.device.config.SelfUpdateInterval
-	if maxAge < 0 || !readLocked(a, func() bool { return a.getEpochAge(a.credential.EpochID) > maxAge }) {
+	maxAge, now := innerUpdateFactor*a.device.config.SelfUpdateInterval, a.device.clock.readTime()
+	if maxAge < 0 || !readLocked(a, func() bool { return a.getEpochAge(a.credential.EpochID, now) > maxAge }) {
 		return nil
 	} else if err := a.operationMutex.lock(ctx); err != nil {
 		return err
@@ -92,16 +99,36 @@ func (a *account) updateOldEpoch(ctx context.Context) error {
 	return err
 }
 
-// dropUnusedEpochs deletes the derivation epochs to which no leaf, KeyPackage or unread record can
+// dropUnusedEpochs syncs the account before it deletes an epoch, because the user may have been
+// added to a group while the device was offline.
+func (a *account) dropUnusedEpochs(ctx context.Context) error {
+	if err := a.device.waitUntilResumed(ctx); err != nil {
+		return err
+	}
+	now := a.device.clock.readTime()
+	if readLocked(a, func() bool { return len(a.listUnusedEpochs(now)) == 0 }) {
+		return nil
+	}
+	if err := a.sync(ctx); err != nil {
+		return err
+	}
+	return a.update(func() error {
+		for _, id := range a.listUnusedEpochs(now) {
+			a.device.keyring.DropEpoch(id)
+			delete(a.stored.EpochStartUnixMs, hex.EncodeToString(id))
+		}
+		return nil
+	})
+}
+
+// listUnusedEpochs returns the derivation epochs to which no leaf, KeyPackage or unread record can
 // refer. By I3, a group's unread records refer to no epoch older than that of its own leaf.
-func (a *account) dropUnusedEpochs() {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
+func (a *account) listUnusedEpochs(now time.Time) (ids [][]byte) {
 	d, oldestInUse := a.device, a.credential.Epoch
 	for _, g := range d.getGroups() {
 		if view := g.getView(); view.needsJoin() || view.status == statusActive && view.getLatestJoin() > view.sequence {
 			// An unread Welcome can be for a KeyPackage of any epoch.
-			return
+			return nil
 		} else if view.status == statusActive {
 			oldestInUse = min(oldestInUse, view.credentialEpoch)
 		}
@@ -111,13 +138,12 @@ func (a *account) dropUnusedEpochs() {
 	for index, epoch := range epochs[:len(epochs)-1] {
 		// An epoch without a credential was never used.
 		if issued, err := credential.Parse(epoch.Credential()); err == nil {
-			hasKeyPackages := a.getEpochAge(epochs[index+1].ID()) < keyPackageRetention && !issued.IsStale(a.doneCount)
+			hasKeyPackages := a.getEpochAge(epochs[index+1].ID(), now) < keyPackageRetention && !issued.IsStale(a.doneCount)
 			if hasKeyPackages || issued.Epoch >= oldestInUse {
 				continue
 			}
 		}
-		d.keyring.DropEpoch(epoch.ID())
-		delete(a.stored.EpochSeenUnixMs, hex.EncodeToString(epoch.ID()))
-		a.save(nil)
+		ids = append(ids, epoch.ID())
 	}
+	return ids
 }

@@ -44,7 +44,9 @@ func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Positio
 	if slices.Contains(change.Remove, d.User()) {
 		return Position{}, fmt.Errorf("%w: user %q cannot remove their own leaf; use LeaveGroup", ErrInvalidArgument, d.User())
 	}
-	g, plan := d.getOrAddGroup(id), commitPlan{needsPath: change.UpdateLeaf, remove: slices.Compact(slices.Sorted(slices.Values(change.Remove)))}
+	g := d.acquireGroup(id)
+	defer g.release()
+	plan := commitPlan{needsPath: change.UpdateLeaf, remove: slices.Compact(slices.Sorted(slices.Values(change.Remove)))}
 	for index, claimed := range change.Add {
 		if claimed == nil {
 			return Position{}, fmt.Errorf("%w: Change.Add[%d] is nil", ErrInvalidArgument, index)
@@ -54,6 +56,11 @@ func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Positio
 			return Position{}, fmt.Errorf("%w: Change.Add[%d]: %w", ErrInvalidArgument, index, err)
 		}
 		plan.add = append(plan.add, keyPackage)
+	}
+	if len(plan.add) > 0 && !d.clock.isSet() { // The commit checks the KeyPackages' lifetimes.
+		if err := d.waitUntilResumed(ctx); err != nil {
+			return Position{}, err
+		}
 	}
 	for {
 		position, err := g.commit(ctx, plan)
@@ -91,7 +98,7 @@ func (d *Device) ReplaceMembers(ctx context.Context, id GroupID, users ...string
 		return Position{}, err
 	}
 	credentialEpochs := map[string]uint64{}
-	err := d.getOrAddGroup(id).updateActive(func(t *transaction) error {
+	err := d.findGroup(id).updateActive(func(t *transaction) error {
 		for _, user := range users {
 			_, leaf, err := t.mls.Tree().FindLeaf([]byte(user))
 			if leaf == nil {
@@ -146,7 +153,7 @@ func (d *Device) UpdateLeaf(ctx context.Context, id GroupID) (Position, error) {
 }
 
 // LeaveGroup makes the service propose the user's removal. EventRemoved follows when another member
-// has committed it.
+// has committed it, or at once if there is no other member.
 func (d *Device) LeaveGroup(ctx context.Context, id GroupID) error {
 	_, err := d.call(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Leave{Leave: &korvelv1.LeaveRequest{}}})
 	return err
@@ -154,7 +161,8 @@ func (d *Device) LeaveGroup(ctx context.Context, id GroupID) error {
 
 // SyncGroup applies the group's log up to the service's head. It joins or resyncs if necessary.
 func (d *Device) SyncGroup(ctx context.Context, id GroupID) error {
-	g := d.getOrAddGroup(id)
+	g := d.acquireGroup(id)
+	defer g.release()
 	defer g.schedule()
 	return g.sync(ctx)
 }

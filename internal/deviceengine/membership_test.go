@@ -149,7 +149,7 @@ func TestReplaceMembersInOneCommit(t *testing.T) {
 		h.requireNoError(err)
 		for _, member := range members {
 			member.Connect()
-			if event, err := member.Receive(h.ctx); err != nil || event.Kind != deviceengine.EventJoined || event.Sequence != position.Sequence {
+			if event, err := h.receiveOtherEvent(member); err != nil || event.Kind != deviceengine.EventJoined || event.Sequence != position.Sequence {
 				t.Fatalf("event is %+v with error %v, expected only a join at sequence %d", event, err, position.Sequence)
 			}
 		}

@@ -94,7 +94,8 @@ func findLeafInPrunedTree(tree *mls.Tree, user string) mls.LeafIndex {
 // ResyncGroup replaces the user's leaf by external commit. The device does this by itself when it
 // cannot follow the group.
 func (d *Device) ResyncGroup(ctx context.Context, id GroupID) error {
-	g := d.getOrAddGroup(id)
+	g := d.acquireGroup(id)
+	defer g.release()
 	defer g.schedule()
 	for attemptCount := 1; ; attemptCount++ {
 		result, err := g.attemptResync(ctx)
@@ -125,6 +126,6 @@ func (t *transaction) verifyExternalKey(publishedKey []byte) {
 	}
 	if expectedKey, err := t.mls.ExternalPublicKey(); err == nil && !bytes.Equal(publishedKey, expectedKey) {
 		t.group.device.config.Logger.Warn("GroupInfo has a wrong external_pub", "group", t.group.id, "epoch", t.epoch)
-		t.repairTime = computeDueTime(backoff.DrawJitter(proposalDelayPerMember * time.Duration(min(t.memberCount, externalKeyVerifierCount))))
+		t.repairTime = t.computeDueTime(backoff.DrawJitter(proposalDelayPerMember * time.Duration(min(t.memberCount, externalKeyVerifierCount))))
 	}
 }

@@ -47,7 +47,8 @@ func (d *Device) sendMessage(ctx context.Context, id GroupID, plaintext []byte, 
 	if err := d.waitUntilResumed(ctx); err != nil {
 		return Position{}, err
 	}
-	g := d.getOrAddGroup(id)
+	g := d.acquireGroup(id)
+	defer g.release()
 	defer g.schedule()
 	m := &outgoingMessage{group: g, window: g.openSendWindow(), plaintext: plaintext, idempotency: entry}
 	defer g.closeSendWindow()

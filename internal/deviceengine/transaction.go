@@ -127,10 +127,13 @@ func (t *transaction) commit() error {
 	return nil
 }
 
-func (t *transaction) addEvent(kind EventKind, record *korvelv1.Record, plaintext []byte) {
+// addEvent returns the new event, which is valid until the next is added.
+func (t *transaction) addEvent(kind EventKind, record *korvelv1.Record, plaintext []byte) *Event {
 	t.events = append(t.events, Event{
 		Kind: kind, Group: t.group.id, Sequence: record.Sequence, Epoch: record.Epoch, Sender: record.User, Plaintext: plaintext,
+		Time: decodeTime(record.UnixMs),
 	})
+	return &t.events[len(t.events)-1]
 }
 
 // reportGap advances the cursor to lastSequence over records that cannot be read (P7).
@@ -150,11 +153,7 @@ func (t *transaction) dropState(status groupStatus, maxDelay time.Duration) {
 	delay := backoff.DrawJitter(maxDelay) + backoff.ComputeDelay(2*int(g.lossCount)-1, maxResyncBackoff)
 	g.mutex.Unlock()
 	t.groupState = groupState{tree: t.tree}
-	t.status, t.repairTime, t.updateTime, t.lockoutEpoch = status, computeDueTime(delay), 0, 0
-}
-
-func computeDueTime(delay time.Duration) int64 {
-	return time.Now().Add(delay).UnixMilli()
+	t.status, t.repairTime, t.updateTime, t.lockoutEpoch = status, t.computeDueTime(delay), 0, 0
 }
 
 func (t *transaction) scaleByMembers(delay time.Duration) time.Duration {
@@ -182,7 +181,7 @@ func (t *transaction) enterEpoch(next *mls.Group, ownLeaf *mls.LeafNode, operati
 func (t *transaction) scheduleSelfUpdate(minDelay, delayPerMember time.Duration) {
 	t.updateTime = 0
 	if interval := t.group.device.config.SelfUpdateInterval; interval > 0 {
-		t.updateTime = computeDueTime(minDelay + backoff.DrawJitter(min(minDelay/4+t.scaleByMembers(delayPerMember), interval)))
+		t.updateTime = t.computeDueTime(minDelay + backoff.DrawJitter(min(minDelay/4+t.scaleByMembers(delayPerMember), interval)))
 	}
 }
 
@@ -210,19 +209,12 @@ func (t *transaction) applyRecord(record *korvelv1.Record, isAccountCurrent bool
 	case record.Kind == korvelv1.Record_COMMIT:
 		err = t.applyCommit(record, isAccountCurrent)
 	case record.Kind == korvelv1.Record_PROPOSAL:
-		t.addProposals(record.Body)
+		err = t.addProposals(record.Body)
 	}
 	if err == nil {
 		t.sequence = record.Sequence
 	}
 	return err
-}
-
-func (t *transaction) addProposals(proposals ...[]byte) {
-	t.proposals = slices.Concat(t.proposals, proposals)
-	if references, _ := t.selectProposals(proposals, nil); len(references) > 0 && t.repairTime == 0 {
-		t.repairTime = computeDueTime(backoff.DrawJitter(t.scaleByMembers(proposalDelayPerMember)))
-	}
 }
 
 func computeMessageDigest(body []byte) []byte {
@@ -286,6 +278,9 @@ func (t *transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool
 		return err
 	case errors.Is(err, virtualclient.ErrUnknownEpoch) && !isAccountCurrent:
 		return errAccountBehind
+	}
+	t.followPublicCommit(t.mls.Public(), record, t.proposals)
+	switch {
 	case errors.Is(err, mls.ErrRemoved):
 		t.applyOwnRemoval(record)
 		return nil
@@ -344,6 +339,7 @@ func (t *transaction) adoptCommit(record *korvelv1.Record, processed virtualclie
 		next = next.DropPastEpochs()
 	}
 	t.markCoveredProposals(record)
+	t.reportMemberChanges(record, processed.Summary)
 	t.enterEpoch(next, ownLeaf, processed.Operation)
 	t.verifyExternalKey(record.ExternalPub)
 	isRefresh := t.revocationCount > previousCount

@@ -49,8 +49,8 @@ type Account struct {
 	RecoveryCount uint64 `protobuf:"varint,16,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	// A device resynced in the inner group, and no sibling has sent it the epochs that it missed.
 	OwesEpochs bool `protobuf:"varint,17,opt,name=owes_epochs,json=owesEpochs,proto3" json:"owes_epochs,omitempty"`
-	// When the device first held each derivation epoch, by hexadecimal epoch_id.
-	EpochSeenUnixMs map[string]int64 `protobuf:"bytes,18,rep,name=epoch_seen_unix_ms,json=epochSeenUnixMs,proto3" json:"epoch_seen_unix_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By hexadecimal epoch_id: the service's time from which it had no last-resort KeyPackage of an earlier epoch.
+	EpochStartUnixMs map[string]int64 `protobuf:"bytes,40,rep,name=epoch_start_unix_ms,json=epochStartUnixMs,proto3" json:"epoch_start_unix_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The latest inner commit has no usable credential, so the device must make another.
 	LacksCredential bool `protobuf:"varint,19,opt,name=lacks_credential,json=lacksCredential,proto3" json:"lacks_credential,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -206,9 +206,9 @@ func (x *Account) GetOwesEpochs() bool {
 	return false
 }
 
-func (x *Account) GetEpochSeenUnixMs() map[string]int64 {
+func (x *Account) GetEpochStartUnixMs() map[string]int64 {
 	if x != nil {
-		return x.EpochSeenUnixMs
+		return x.EpochStartUnixMs
 	}
 	return nil
 }
@@ -486,6 +486,8 @@ type Event struct {
 	Epoch         uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Sender        string                 `protobuf:"bytes,6,opt,name=sender,proto3" json:"sender,omitempty"`
 	Plaintext     []byte                 `protobuf:"bytes,7,opt,name=plaintext,proto3" json:"plaintext,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,14,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Changes       []*MemberChange        `protobuf:"bytes,15,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +571,72 @@ func (x *Event) GetPlaintext() []byte {
 	return nil
 }
 
+func (x *Event) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Event) GetChanges() []*MemberChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type MemberChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Kind          uint32                 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberChange) Reset() {
+	*x = MemberChange{}
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberChange) ProtoMessage() {}
+
+func (x *MemberChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
+func (*MemberChange) Descriptor() ([]byte, []int) {
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MemberChange) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *MemberChange) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
 // TransferredGroup is the application data of a group in a state transfer.
 type TransferredGroup struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -583,7 +651,7 @@ type TransferredGroup struct {
 
 func (x *TransferredGroup) Reset() {
 	*x = TransferredGroup{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +663,7 @@ func (x *TransferredGroup) String() string {
 func (*TransferredGroup) ProtoMessage() {}
 
 func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +676,7 @@ func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferredGroup.ProtoReflect.Descriptor instead.
 func (*TransferredGroup) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TransferredGroup) GetSequence() uint64 {
@@ -656,7 +724,7 @@ type IdempotentSend struct {
 
 func (x *IdempotentSend) Reset() {
 	*x = IdempotentSend{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +736,7 @@ func (x *IdempotentSend) String() string {
 func (*IdempotentSend) ProtoMessage() {}
 
 func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +749,7 @@ func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotentSend.ProtoReflect.Descriptor instead.
 func (*IdempotentSend) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IdempotentSend) GetPlaintextMac() []byte {
@@ -723,7 +791,7 @@ var File_internal_deviceengine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xc0\x06\n" +
+	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xca\x06\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1f\n" +
@@ -748,12 +816,12 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\rinner_is_lost\x18\x0f \x01(\bR\vinnerIsLost\x12%\n" +
 	"\x0erecovery_count\x18\x10 \x01(\x04R\rrecoveryCount\x12\x1f\n" +
 	"\vowes_epochs\x18\x11 \x01(\bR\n" +
-	"owesEpochs\x12^\n" +
-	"\x12epoch_seen_unix_ms\x18\x12 \x03(\v21.korvel.device.store.Account.EpochSeenUnixMsEntryR\x0fepochSeenUnixMs\x12)\n" +
-	"\x10lacks_credential\x18\x13 \x01(\bR\x0flacksCredential\x1aB\n" +
-	"\x14EpochSeenUnixMsEntry\x12\x10\n" +
+	"owesEpochs\x12a\n" +
+	"\x13epoch_start_unix_ms\x18( \x03(\v22.korvel.device.store.Account.EpochStartUnixMsEntryR\x10epochStartUnixMs\x12)\n" +
+	"\x10lacks_credential\x18\x13 \x01(\bR\x0flacksCredential\x1aC\n" +
+	"\x15EpochStartUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbe\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x12\x10\x13\"\xbe\x02\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -778,7 +846,7 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\rR\n" +
-	"generation\"\xc3\x01\n" +
+	"generation\"\x99\x02\n" +
 	"\x05Event\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12\x1a\n" +
@@ -786,7 +854,12 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06sender\x18\x06 \x01(\tR\x06sender\x12\x1c\n" +
-	"\tplaintext\x18\a \x01(\fR\tplaintext\"\x8c\x01\n" +
+	"\tplaintext\x18\a \x01(\fR\tplaintext\x12\x17\n" +
+	"\aunix_ms\x18\x0e \x01(\x03R\x06unixMs\x12;\n" +
+	"\achanges\x18\x0f \x03(\v2!.korvel.device.store.MemberChangeR\achanges\"6\n" +
+	"\fMemberChange\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\rR\x04kind\"\x8c\x01\n" +
 	"\x10TransferredGroup\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\tproposals\x18\x02 \x03(\fR\tproposals\x12\x1d\n" +
@@ -813,25 +886,27 @@ func file_internal_deviceengine_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_deviceengine_storepb_store_proto_rawDescData
 }
 
-var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_deviceengine_storepb_store_proto_goTypes = []any{
 	(*Account)(nil),          // 0: korvel.device.store.Account
 	(*Progress)(nil),         // 1: korvel.device.store.Progress
 	(*GroupState)(nil),       // 2: korvel.device.store.GroupState
 	(*SentMessage)(nil),      // 3: korvel.device.store.SentMessage
 	(*Event)(nil),            // 4: korvel.device.store.Event
-	(*TransferredGroup)(nil), // 5: korvel.device.store.TransferredGroup
-	(*IdempotentSend)(nil),   // 6: korvel.device.store.IdempotentSend
-	nil,                      // 7: korvel.device.store.Account.EpochSeenUnixMsEntry
+	(*MemberChange)(nil),     // 5: korvel.device.store.MemberChange
+	(*TransferredGroup)(nil), // 6: korvel.device.store.TransferredGroup
+	(*IdempotentSend)(nil),   // 7: korvel.device.store.IdempotentSend
+	nil,                      // 8: korvel.device.store.Account.EpochStartUnixMsEntry
 }
 var file_internal_deviceengine_storepb_store_proto_depIdxs = []int32{
-	7, // 0: korvel.device.store.Account.epoch_seen_unix_ms:type_name -> korvel.device.store.Account.EpochSeenUnixMsEntry
+	8, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
 	3, // 1: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 2: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_deviceengine_storepb_store_proto_init() }
@@ -845,7 +920,7 @@ func file_internal_deviceengine_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_deviceengine_storepb_store_proto_rawDesc), len(file_internal_deviceengine_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

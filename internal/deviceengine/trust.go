@@ -1,0 +1,85 @@
+package deviceengine
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"korvel.example/korvel/credential"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// trustDomain is a set of issuer keys, and the results that were validated against them. The devices
+// of a Shared are in one domain if their Config.IssuerKeys are equal.
+type trustDomain struct {
+	cache *mls.Cache
+
+	mutex      sync.Mutex
+	issuerKeys []ed25519.PublicKey
+	keySet     atomic.Pointer[credential.KeySet]
+}
+
+// getTrustDomain returns the domain of pinnedKeys, or with nil that of the announced keys.
+func (s *Shared) getTrustDomain(pinnedKeys []ed25519.PublicKey) *trustDomain {
+	var name string
+	if pinnedKeys != nil {
+		name = fmt.Sprintf("%x", pinnedKeys)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.trustDomains[name] == nil {
+		s.trustDomains[name] = &trustDomain{}
+		if s.cacheEntries > 0 {
+			s.trustDomains[name].cache = mls.NewCache(s.cacheEntries)
+		}
+	}
+	return s.trustDomains[name]
+}
+
+func (t *trustDomain) buildMLSConfig(clock *serviceClock, hasStore bool) *mls.Config {
+	config := &mls.Config{
+		Identity: readIdentity, ValidateCredential: t.validateLeaf, MaxPastEpochs: korvelv1.MessageEpochWindow, Now: clock.readTime,
+	}
+	// The tree of a device with a store loads from that store, so it cannot be shared.
+	if !hasStore {
+		config.Cache = t.cache
+	}
+	return config
+}
+
+// trustIssuer adds key to the keys that may sign credentials.
+func (t *trustDomain) trustIssuer(key ed25519.PublicKey) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if slices.ContainsFunc(t.issuerKeys, func(known ed25519.PublicKey) bool { return known.Equal(key) }) {
+		return nil
+	}
+	keys := append(slices.Clip(t.issuerKeys), key)
+	keySet, err := credential.NewKeySet(keys...)
+	if err != nil {
+		return err
+	}
+	t.issuerKeys = keys
+	t.keySet.Store(keySet)
+	return nil
+}
+
+func (t *trustDomain) verifyCredential(identity, signingKey []byte) (*credential.Credential, error) {
+	keySet := t.keySet.Load()
+	if keySet == nil {
+		return nil, credential.ErrUnknownIssuer
+	}
+	return keySet.VerifyLeaf(identity, signingKey)
+}
+
+// validateLeaf verifies the credential of leaf and enforces I3 against previous.
+func (t *trustDomain) validateLeaf(leaf, previous *mls.LeafNode) error {
+	next, err := t.verifyCredential(leaf.Credential.Identity, leaf.SignatureKey)
+	if err != nil || previous == nil {
+		return err
+	}
+	return credential.CheckSuccessor(readCredential(previous.Credential), next)
+}
