@@ -6,6 +6,10 @@ groups:
         expr: max(korvel_revocation_oldest_unacknowledged_seconds) > 10
         labels: { severity: page }
         annotations: { summary: "A revoked device is not confirmed as locked out. Look for a shard without a quorum." }
+      - alert: KorvelRevocationUnsealed
+        expr: max(korvel_revocation_oldest_unsealed_seconds) > 10
+        labels: { severity: page }
+        annotations: { summary: "Groups may still accept messages that a revoked device can decrypt. Look for a group shard without a quorum." }
       - alert: KorvelRevocationPending
         expr: max(korvel_revocation_oldest_pending_seconds) > 900
         labels: { severity: ticket }
