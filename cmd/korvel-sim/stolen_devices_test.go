@@ -7,16 +7,31 @@ import (
 	"testing"
 )
 
-func TestEachStolenDeviceHasAVerifiedRow(t *testing.T) {
+// writeTinyVariant writes tinyWorkload with the pairs in replacements applied, and returns its path.
+func writeTinyVariant(t *testing.T, replacements ...string) string {
+	t.Helper()
 	data, err := os.ReadFile(tinyWorkload)
 	if err != nil {
 		t.Fatal(err)
 	}
 	path := filepath.Join(t.TempDir(), "tiny.toml")
-	text := strings.Replace(string(data), "devices = 3", "devices = 4\nstolen_devices = 2\nsibling_cryptography = \"portable\"", 1)
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+	if err := os.WriteFile(path, []byte(strings.NewReplacer(replacements...).Replace(string(data))), 0o600); err != nil {
 		t.Fatal(err)
 	}
+	return path
+}
+
+func TestUserWithoutSurvivingDeviceIsSealedAndEvicted(t *testing.T) {
+	r := readReport(t, "run", writeTinyVariant(t,
+		"devices = 3", "devices = 1", `"sibling"`, `"admin"`, `["cold", "restored"]`, `"online"`,
+		"missed_commits = 10", "", "stale_key_package_adds = 4", ""))
+	if row := r.Revocations[0]; row.SealedMs == nil || row.EvictedGroupCount != 5 || r.Checked["P8"] < 5 {
+		t.Errorf("revocation = %+v, checked = %v; expected 5 sealed and evicted groups, each with a message", row, r.Checked)
+	}
+}
+
+func TestEachStolenDeviceHasAVerifiedRow(t *testing.T) {
+	path := writeTinyVariant(t, "devices = 3", "devices = 4\nstolen_devices = 2\nsibling_cryptography = \"portable\"")
 	rows := runForReport(t, "run", path).Revocations
 	if len(rows) != 2 {
 		t.Fatalf("revocations = %+v, expected 2", rows)

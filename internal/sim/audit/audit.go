@@ -2,6 +2,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -10,10 +11,15 @@ import (
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/mls"
+	"korvel.example/korvel/mls/ciphersuite"
+	"korvel.example/korvel/mls/wire"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-const fetchBytes = 1 << 20
+const (
+	fetchBytes   = 1 << 20
+	versionBytes = 2
+)
 
 // Caller sends a request in an authenticated session.
 type Caller interface {
@@ -70,6 +76,8 @@ type replay struct {
 	// creatorCount is the revocation count of the first leaf, whose credential is in no record.
 	creatorCount uint64
 	leaves       []leaf
+	// loggedProposals holds the bodies of the PROPOSAL records since the last commit.
+	loggedProposals [][]byte
 }
 
 // BuildGroupLog reduces records, a log from its creation, to digests and changes of membership.
@@ -93,13 +101,15 @@ func (r *replay) applyRecord(record *korvelv1.Record) error {
 	switch record.Kind {
 	case korvelv1.Record_CREATION:
 		r.setLeaf(r.findBlankLeaf(), leaf{record.User, r.creatorCount}, history.LeafChange_OWN_COMMIT)
+	case korvelv1.Record_PROPOSAL:
+		r.loggedProposals = append(r.loggedProposals, record.Body)
 	case korvelv1.Record_COMMIT:
 		return r.applyCommit(record)
 	}
 	return nil
 }
 
-func parseHandshake(data []byte, contentType mls.ContentType) (*mls.FramedContent, error) {
+func parseHandshake(data []byte, contentType mls.ContentType) (*mls.PublicMessage, error) {
 	message, err := mls.ParseMessage(data)
 	if err != nil {
 		return nil, err
@@ -107,7 +117,34 @@ func parseHandshake(data []byte, contentType mls.ContentType) (*mls.FramedConten
 	if message.Public == nil || message.Public.ContentType != contentType {
 		return nil, fmt.Errorf("expected a PublicMessage of content type %v", contentType)
 	}
-	return &message.Public.FramedContent, nil
+	return message.Public, nil
+}
+
+// resolveProposals returns the proposals of commit. It finds those that are cited by reference in candidates.
+func resolveProposals(commit *mls.Commit, candidates [][]byte) (proposals []*mls.FramedContent, err error) {
+	byReference := map[string]*mls.FramedContent{}
+	for _, data := range candidates {
+		proposal, err := parseHandshake(data, mls.ContentProposal)
+		if err != nil {
+			return nil, err
+		}
+		// A reference covers neither the MLSMessage's version nor the membership tag (RFC 9420 §5.2).
+		content := data[versionBytes:]
+		if proposal.Sender.Type == mls.SenderMember {
+			content = bytes.TrimSuffix(content, wire.AppendVector(nil, proposal.MembershipTag))
+		}
+		byReference[string(ciphersuite.Default().RefHash("MLS 1.0 Proposal Reference", content))] = &proposal.FramedContent
+	}
+	for _, entry := range commit.Proposals {
+		proposal := byReference[string(entry.Reference)]
+		if entry.Proposal != nil {
+			proposal = &mls.FramedContent{Proposal: entry.Proposal}
+		} else if proposal == nil {
+			return nil, fmt.Errorf("no record has the proposal with reference %x", entry.Reference)
+		}
+		proposals = append(proposals, proposal)
+	}
+	return proposals, nil
 }
 
 func (r *replay) applyCommit(record *korvelv1.Record) error {
@@ -115,19 +152,8 @@ func (r *replay) applyCommit(record *korvelv1.Record) error {
 	if err != nil {
 		return err
 	}
-	var proposals []*mls.FramedContent
-	for _, data := range record.Proposals {
-		proposal, err := parseHandshake(data, mls.ContentProposal)
-		if err != nil {
-			return err
-		}
-		proposals = append(proposals, proposal)
-	}
-	for _, entry := range commit.Commit.Proposals {
-		if entry.Proposal != nil {
-			proposals = append(proposals, &mls.FramedContent{Proposal: entry.Proposal})
-		}
-	}
+	proposals, err := resolveProposals(commit.Commit, slices.Concat(r.loggedProposals, record.Proposals))
+	r.loggedProposals = nil
 	for _, proposalType := range []mls.ProposalType{mls.ProposalUpdate, mls.ProposalRemove, mls.ProposalAdd} {
 		for _, content := range proposals {
 			if content.Proposal.Type == proposalType && err == nil {

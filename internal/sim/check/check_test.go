@@ -201,6 +201,10 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"P7", "1 of the 2", func(h *H) { h.Streams[1].Runs[0].Count = 1 }},
 		{"P7", "neither the message at sequence 3", func(h *H) { h.Streams = h.Streams[:1] }},
 		{"P7", "2 readable messages", func(h *H) { h.Streams[1].Runs, h.Streams[1].Gaps = nil, h.Streams[1].Runs }},
+		{"P7", "neither the message at sequence 5", func(h *H) {
+			evictUser(h)
+			h.Streams[0].Runs[0] = &history.Span{First: 3, Last: 3, Count: 1}
+		}},
 		{"P7", "without a sync", func(h *H) { h.Streams[1].StalledSequence = 5 }},
 		{"P8", "1 µs after the seal", func(h *H) { h.Attempts[controlAttempt].Start = 221 }},
 		{"P8", "2 µs after the seal", func(h *H) {

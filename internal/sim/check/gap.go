@@ -45,7 +45,9 @@ func (c *checker) listAccessChanges(g *group, user uint32) []accessChange {
 		record := g.getRecord(sequence)
 		for ; len(leaves) > 0 && leaves[0].Sequence == sequence; leaves = leaves[1:] {
 			change := accessChange{sequence: sequence}
-			if leaves[0].Removed {
+			if leaves[0].Cause == history.LeafChange_EVICTION {
+				continue // P7 covers evicted users.
+			} else if leaves[0].Removed {
 				change.cause = GapNotMember
 			}
 			changes = append(changes, change)

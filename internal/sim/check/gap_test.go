@@ -28,6 +28,8 @@ func buildGapHistory(script string) *history.History {
 			record.Kind, record.Epoch = messageKind, epoch-1
 		case "join", "remove":
 			log.Leaves = append(log.Leaves, &history.LeafChange{Sequence: sequence, Removed: word == "remove"})
+		case "evict":
+			log.Leaves = append(log.Leaves, &history.LeafChange{Sequence: sequence, Removed: true, Cause: history.LeafChange_EVICTION})
 		case "other_join":
 			log.Leaves = append(log.Leaves, &history.LeafChange{Sequence: sequence, User: 1})
 		case "hijack":
@@ -53,6 +55,7 @@ func TestGapNeedsACause(t *testing.T) {
 		"join commit late_message":                         {GapUnexplained: 1},
 		"message join message remove message":              {GapNotMember: 2, GapUnexplained: 1},
 		"join late_message message":                        {GapUnexplained: 2},
+		"join evict message join":                          {GapUnexplained: 1},
 		"join join late_message":                           {GapUnexplained: 1},
 		"join message malformed message":                   {GapMalformedCommit: 1, GapUnexplained: 1},
 		"join malformed other_join message":                {GapMalformedCommit: 1},

@@ -58,11 +58,14 @@ func (g *group) listMessages(first, last uint64) []uint64 {
 	return g.messageSequences[start:max(start, end)]
 }
 
-// listMemberships returns the spans from each join of user to its removal or the head of the log.
+// listMemberships returns the spans from each join of user to its removal or the head of the log. An
+// eviction ends no span, because P7 covers evicted users.
 func (g *group) listMemberships(user uint32) (spans []*history.Span) {
 	isMember := false
 	for _, leaf := range g.leavesByUser[user] {
-		if leaf.Removed && isMember {
+		if leaf.Cause == history.LeafChange_EVICTION {
+			continue
+		} else if leaf.Removed && isMember {
 			spans[len(spans)-1].Last = leaf.Sequence
 		} else if !leaf.Removed && !isMember {
 			spans = append(spans, &history.Span{First: leaf.Sequence, Last: uint64(len(g.Records))})

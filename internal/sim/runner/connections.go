@@ -63,6 +63,7 @@ func (w *worker) dialSocket(ctx context.Context, network, address string) (net.C
 }
 
 func (w *worker) observeAttempt(attempt transport.Attempt) {
+	w.recordDeposit(attempt.Request)
 	if len(attempt.DeviceKey) != len(deviceengine.ID{}) {
 		return
 	}

@@ -85,9 +85,9 @@ func addSearchHints(_ context.Context, r *revocation) error {
 	return nil
 }
 
-// leakLog hands records, and the first join of a group outside the plan, to the stolen states of r.
+// leakLog hands records, the deposits, and the first join of a group outside the plan, to the stolen states of r.
 func (v *verifier) leakLog(ctx context.Context, r *revocation, id deviceengine.GroupID, records []*korvelv1.Record) error {
-	key := observe.GetGroupKey(id[:])
+	key, deposits := observe.GetGroupKey(id[:]), v.depositLog.listDeposits(id)
 	var joins []*korvelv1.GetJoinResponse
 	if v.plan.FindGroup(key) == nil {
 		request := &korvelv1.Request_GetJoin{GetJoin: &korvelv1.GetJoinRequest{MinSequence: 1}}
@@ -103,6 +103,7 @@ func (v *verifier) leakLog(ctx context.Context, r *revocation, id deviceengine.G
 		if t.stolenState == nil {
 			continue
 		}
+		t.stolenState.ReadDeposits(id, deposits)
 		exposure, err := t.stolenState.ReadGroupLog(id[:], records, joins)
 		if err != nil {
 			return err

@@ -97,6 +97,7 @@ type worker struct {
 	revocations []*revocation
 	// malformedCommits is the set of each malformedCommit that a device has reported.
 	malformedCommits sync.Map
+	depositLog       depositLog
 }
 
 // Run executes the workload and writes the history to options.HistoryPath. It stops everything that

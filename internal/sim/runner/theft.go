@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -23,8 +22,8 @@ type theft struct {
 	// initialSecrets is the device's state at the end of set-up.
 	initialSecrets *deviceengine.Secrets
 	staleAdds      []staleAdd
-	// recorded, acknowledged and done are closed when a client first hears that result.
-	recorded, acknowledged, done chan struct{}
+	// recorded, acknowledged, sealed and done are closed when a client first hears that result.
+	recorded, acknowledged, sealed, done chan struct{}
 
 	record   *history.Revocation
 	triggers []progressTrigger
@@ -33,7 +32,8 @@ type theft struct {
 // newTheft returns a theft that follows those in r.thefts.
 func (r *revocation) newTheft(d *simulatedDevice) *theft {
 	return &theft{
-		revocation: r, device: d, recorded: make(chan struct{}), acknowledged: make(chan struct{}), done: make(chan struct{}),
+		revocation: r, device: d, recorded: make(chan struct{}), acknowledged: make(chan struct{}),
+		sealed: make(chan struct{}), done: make(chan struct{}),
 		record: &history.Revocation{
 			Block: uint32(r.Block), User: uint32(r.User), StolenDevice: uint32(d.index), PreviousCount: uint64(len(r.thefts)),
 		},
@@ -114,10 +114,16 @@ func (t *theft) waitForAcknowledgement(ctx context.Context) bool {
 	return isClosed(t.acknowledged)
 }
 
-// waitForDone waits only for the acknowledgement if no sibling is left to refresh.
+// expectsStatus reports whether a client can still hear a result that needs no sibling, or a sibling runs.
+func (t *theft) expectsStatus() bool {
+	isPollingForSeal := t.ReportedBy == workload.ReportedByAdmin && !isClosed(t.sealed)
+	return !isClosed(t.acknowledged) || isPollingForSeal || t.findLiveSibling() != nil
+}
+
+// waitForDone waits only for the acknowledgement and the seal if no sibling is left to refresh.
 func (t *theft) waitForDone(ctx context.Context, healed <-chan struct{}) {
 	var timeout <-chan time.Time
-	for ticks := time.Tick(time.Second); !isClosed(t.acknowledged) || t.findLiveSibling() != nil; {
+	for ticks := time.Tick(time.Second); t.expectsStatus(); {
 		select {
 		case <-ticks:
 			continue
@@ -141,7 +147,7 @@ func (t *theft) handleStatus(heardTime int64, status *korvelv1.RevocationStatus)
 		close(t.recorded)
 	}
 	if status.GetSealed() || status.GetDone() {
-		t.record.Sealed = min(cmp.Or(t.record.Sealed, heardTime), heardTime)
+		recordFirstTime(&t.record.Sealed, heardTime, t.sealed)
 	}
 	if status.GetAcknowledged() || status.GetDone() {
 		recordFirstTime(&t.record.Acknowledged, heardTime, t.acknowledged)

@@ -32,7 +32,8 @@ type Config struct {
 	Secrets *deviceengine.Secrets
 	// OlderSecrets, if set, is an earlier copy. Its keys count as held although the device has deleted them.
 	OlderSecrets *deviceengine.Secrets
-	// SearchTrialCount is the number of key derivations after which no further search of all generations starts.
+	// SearchTrialCount is the number of trials after which no further search of all generations starts.
+	// The search of deposits has the same limit.
 	SearchTrialCount int64
 	// Caller is needed only by Perform.
 	Caller Caller
@@ -66,6 +67,7 @@ type Device struct {
 	groups      map[deviceengine.GroupID]*heldGroup
 
 	unreservedGenerationCount atomic.Uint32
+	depositTrialCount         atomic.Int64
 	searchTrialCount          atomic.Int64
 	exhaustiveTrialCount      atomic.Int64
 }
@@ -83,6 +85,8 @@ type heldGroup struct {
 	accepted, attempted []*mls.Group
 	// older holds states whose keys are tried, but from which the log is not replayed.
 	older []*mls.Group
+	// depositedEpochs holds the epochs whose deposit the device key opens.
+	depositedEpochs []uint64
 }
 
 // Load returns a device that holds config.Secrets.

@@ -178,9 +178,11 @@ func (r *actionRun) createGroup(ctx context.Context, template *heldGroup) error 
 	if err := r.observeCreation(id, created.Operation.EpochID); err != nil {
 		return err
 	}
-	if r.submitWrite(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_CreateGroup{
+	isCreated := r.submitWrite(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_CreateGroup{
 		CreateGroup: &korvelv1.CreateGroupRequest{GroupInfo: info.Marshal(), Tree: tree},
-	}}) {
+	}})
+	// Without a sibling, nobody could read the group's final log to check further writes.
+	if isCreated && len(r.config.SiblingKeys) > 0 {
 		r.getGroup(id).addAcceptedState(created.Group, creationSequence)
 	}
 	return nil

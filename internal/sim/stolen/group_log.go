@@ -42,6 +42,7 @@ func (d *Device) ReadGroupLog(groupID []byte, records []*korvelv1.Record, joins 
 	}
 	first := slices.MinFunc(states, compareEpochs)
 	replay := groupReplay{device: d, states: slices.Concat(states, group.attempted, group.older), advancedStates: map[*mls.Group]*mls.Group{}}
+	replay.depositedEpochs = group.depositedEpochs
 	replay.search = newKeySearch(d, first, replay.states)
 	replay.exposure = Exposure{HasEpoch: true, HighestEpoch: slices.MaxFunc(states, compareEpochs).Epoch()}
 	for _, record := range records {
@@ -56,11 +57,12 @@ func compareEpochs(a, b *mls.Group) int { return cmp.Compare(a.Epoch(), b.Epoch(
 
 // groupReplay is the state of one ReadGroupLog call.
 type groupReplay struct {
-	device    *Device
-	search    *keySearch
-	states    []*mls.Group
-	proposals []*mls.Message
-	exposure  Exposure
+	device          *Device
+	depositedEpochs []uint64
+	search          *keySearch
+	states          []*mls.Group
+	proposals       []*mls.Message
+	exposure        Exposure
 	// advancedStates maps one of states to its successor after the messages that it has decrypted.
 	advancedStates map[*mls.Group]*mls.Group
 }
@@ -139,7 +141,10 @@ func findResult(states []*mls.Group, commit *mls.Message) *mls.Group {
 // readMessage tries every state that can have keys of the message's epoch. It tries each also as it
 // was before earlier messages, because a state deletes skipped keys and limits how far it skips.
 func (r *groupReplay) readMessage(record *korvelv1.Record) error {
-	if record.Epoch > r.exposure.HighestEpoch {
+	if slices.Contains(r.depositedEpochs, record.Epoch) {
+		r.exposure.DecryptedSequences = append(r.exposure.DecryptedSequences, record.Sequence)
+		return nil
+	} else if record.Epoch > r.exposure.HighestEpoch {
 		return nil
 	}
 	message, err := mls.ParseMessage(record.Body)

@@ -1,10 +1,12 @@
 package stolen
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"testing"
 
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/escrow"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -85,5 +87,25 @@ func TestEveryMessageIsDecryptedUntilTheEviction(t *testing.T) {
 	exposure := mustSucceed(f.stolen.ReadGroupLog(f.groupID[:], f.groupLog, nil))
 	if exposure.HighestEpoch != 2 || !slices.Equal(exposure.DecryptedSequences, f.probes[:4]) {
 		t.Errorf("exposure = %+v, expected epoch 2 and sequences %v", exposure, f.probes[:4])
+	}
+}
+
+func TestDepositForTheDeviceKeyExposesItsEpoch(t *testing.T) {
+	for _, isRecipient := range []bool{true, false} {
+		f := newFixture()
+		eviction := mustSucceed(f.peer.Commit(mls.CommitOptions{Proposals: []*mls.Proposal{mls.NewRemoveProposal(f.shared.OwnIndex())}}))
+		f.appendRecord(korvelv1.Record_COMMIT, 1, eviction.Message.Marshal())
+		f.peer = eviction.Group
+		f.appendProbe()
+		deviceKeys := f.stolen.config.SiblingKeys
+		if isRecipient {
+			deviceKeys = append(deviceKeys, f.stolen.config.Secrets.DeviceKey.Public().(ed25519.PublicKey))
+		}
+		recipients := &korvelv1.EscrowRecipients{Keys: escrow.ListRecipients(generateKey().Seed(), "kofi", deviceKeys)}
+		deposit := mustSucceed(escrow.EncryptDeposit(f.groupID[:], 2, []byte("keys"), recipients))
+		f.stolen.ReadDeposits(f.groupID, []*korvelv1.DepositEscrowRequest{deposit})
+		if exposure := mustSucceed(f.stolen.ReadGroupLog(f.groupID[:], f.groupLog, nil)); len(exposure.DecryptedSequences) > 0 != isRecipient {
+			t.Errorf("recipient: %t, but decrypted sequences are %v", isRecipient, exposure.DecryptedSequences)
+		}
 	}
 }
