@@ -51,20 +51,11 @@ func (h *harness) missJoins(joinCount int, options ...option) (returned *fixture
 
 func TestMessagesBetweenMissedJoinsAreDelivered(t *testing.T) {
 	h := newHarness(t)
-	returned, sequences := h.missJoins(7)
+	returned, sequences := h.missJoins(40)
 	for _, expected := range sequences {
 		if event := h.receiveEvent(returned, deviceengine.EventMessage); event.Sequence != expected {
 			t.Fatalf("message has sequence %d, expected %d", event.Sequence, expected)
 		}
-	}
-}
-
-func TestMessagesBeforeTheRetainedJoinsAreAGap(t *testing.T) {
-	h := newHarness(t)
-	returned, sequences := h.missJoins(10)
-	h.requireGap(returned, sequences[:3])
-	if event := h.receiveEvent(returned, deviceengine.EventMessage); event.Sequence != sequences[3] {
-		t.Fatalf("message has sequence %d, expected %d", event.Sequence, sequences[3])
 	}
 }
 

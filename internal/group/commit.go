@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// maxSpans is the number of a user's latest memberships whose records stay readable.
+	// maxSpans is the number of a user's latest memberships in its row. See member_history.go for the rest.
 	maxSpans = 8
 	// maxJoins is below maxSpans, so that the membership before each retained join is known.
 	maxJoins = maxSpans - 1
@@ -91,6 +91,9 @@ func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChan
 	}
 	if member == nil {
 		member = &grouppb.Member{}
+	}
+	if change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED {
+		t.archiveMember(group, change.User, member)
 	}
 	wasMember, isMember := member.State == korvelv1.Membership_MEMBER, change.State == korvelv1.Membership_MEMBER
 	var evictionSequence uint64

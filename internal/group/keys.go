@@ -32,17 +32,18 @@ const (
 type table byte
 
 const (
-	groupTable      table = iota // no key
-	barTable                     // attempt hash
-	removalTable                 // user
-	memberTable                  // user
-	epochTable                   // epoch
-	treeTable                    // epoch
-	welcomeTable                 // epoch, part
-	recordTable                  // sequence
-	staleLeafTable               // user
-	escrowUserTable              // user
-	escrowTable                  // epoch
+	groupTable         table = iota // no key
+	barTable                        // attempt hash
+	removalTable                    // user
+	memberTable                     // user
+	epochTable                      // epoch
+	treeTable                       // epoch
+	welcomeTable                    // epoch, part
+	recordTable                     // sequence
+	staleLeafTable                  // user
+	escrowUserTable                 // user
+	escrowTable                     // epoch
+	memberHistoryTable              // sequence, user
 )
 
 func (t table) appendPrefix(dst []byte, id ID) []byte {

@@ -31,8 +31,9 @@ func (p Position) AnswerFetch(request *korvelv1.FetchRequest) *korvelv1.FetchRes
 // position saves up to three reads. It is zero, or from between the start of the request and the view.
 func (v *View) FetchRecords(id ID, user string, request *korvelv1.FetchRequest, position Position) (*korvelv1.FetchResponse, error) {
 	spans, isRemoved := []*grouppb.Span{{FirstSequence: position.memberSequence}}, false
+	var member *grouppb.Member
 	if position.memberSequence == 0 || request.AfterSequence < position.memberSequence-1 {
-		member := v.GetMember(id, user)
+		member = v.GetMember(id, user)
 		if member == nil {
 			return nil, NewNotMemberError(id, user)
 		}
@@ -42,7 +43,7 @@ func (v *View) FetchRecords(id ID, user string, request *korvelv1.FetchRequest, 
 		}
 	}
 	cursor := max(request.AfterSequence, v.findRetainedSequence(id, request.AfterSequence+1, position.firstSequence)-1)
-	response := &korvelv1.FetchResponse{HeadSequence: position.Head, Epoch: position.Epoch, FirstSequence: max(cursor+1, spans[0].FirstSequence)}
+	response := &korvelv1.FetchResponse{HeadSequence: position.Head, Epoch: position.Epoch}
 	if latest := spans[len(spans)-1]; latest.LastSequence != 0 {
 		response.HeadSequence, response.Epoch = latest.LastSequence, min(latest.LastEpoch+1, position.Epoch)
 		response.IsRemoved = isRemoved
@@ -54,6 +55,10 @@ func (v *View) FetchRecords(id ID, user string, request *korvelv1.FetchRequest, 
 	if request.OnlyIfComplete {
 		limit.minCount = 0
 	}
+	if member != nil {
+		spans = v.findMemberVersion(id, user, member, cursor+1).Spans
+	}
+	response.FirstSequence = max(cursor+1, spans[0].FirstSequence)
 	for _, span := range spans {
 		if last := cmp.Or(span.LastSequence, position.Head); cursor < last {
 			v.appendRecords(response, id, max(cursor+1, span.FirstSequence), last, limit)
@@ -100,6 +105,9 @@ func (v *View) CheckEpochAccess(id ID, user string, epoch uint64) error {
 	if member == nil {
 		return NewNotMemberError(id, user)
 	}
+	if epoch < member.Joins[0].Epoch {
+		member = v.findMemberVersion(id, user, member, v.getEpochRow(id, epoch).GetSequence())
+	}
 	precedesJoin := slices.ContainsFunc(member.Joins, func(join *grouppb.Join) bool {
 		return join.Kind == korvelv1.GetJoinResponse_EXTERNAL_COMMIT && epoch == join.Epoch-1
 	})
@@ -126,6 +134,7 @@ func (v *View) GetJoin(id ID, user string, minSequence uint64) (*korvelv1.GetJoi
 	}
 	if minSequence > 0 {
 		minSequence = v.findRetainedSequence(id, minSequence, group.FirstSequence)
+		member = v.findMemberVersion(id, user, member, minSequence)
 	}
 	join := latest
 	for _, earlier := range slices.Backward(member.Joins) {

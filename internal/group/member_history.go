@@ -1,0 +1,45 @@
+package group
+
+import (
+	"korvel.example/korvel/internal/group/grouppb"
+)
+
+// A member's row holds its latest maxJoins joins. Before a join leaves the row, a copy of the row is
+// stored under that join's sequence, for one retention period. So a device can follow every
+// retained join, however many it has missed (P7).
+
+func buildMemberHistoryKey(id ID, sequence uint64, user string) []byte {
+	return append(memberHistoryTable.buildNumberKey(id, sequence), user...)
+}
+
+// archiveMember precedes any change of member for a new join.
+func (t *transaction) archiveMember(group *groupState, user string, member *grouppb.Member) {
+	if len(member.Joins) < maxJoins {
+		return
+	}
+	archived := member.CloneVT()
+	// An open span would grant access after a later removal.
+	if span := archived.Spans[len(archived.Spans)-1]; span.LastSequence == 0 {
+		span.LastSequence, span.LastEpoch = group.head, group.Epoch
+	}
+	t.saveRow(buildMemberHistoryKey(group.id, member.Joins[0].Sequence, user), archived)
+	// The value is the end of the keys to delete.
+	t.store.Set(buildExpiryKey(t.loadCounters().Clock, group.id, memberHistoryTable),
+		buildMemberHistoryKey(group.id, group.head, ""))
+}
+
+// findMemberVersion returns the version of user's row current that holds the first join at or after
+// sequence, and the span before that join.
+func (v *View) findMemberVersion(id ID, user string, current *grouppb.Member, sequence uint64) *grouppb.Member {
+	if len(current.Joins) < maxJoins || sequence >= current.Joins[0].Sequence {
+		return current
+	}
+	found, start := current, buildMemberHistoryKey(id, sequence, "")
+	v.reader.Scan(start, buildMemberHistoryKey(id, current.Joins[0].Sequence, ""), func(key, value []byte) bool {
+		if string(key[len(start):]) == user {
+			found = decodeRow[grouppb.Member](v, value)
+		}
+		return found == current
+	})
+	return found
+}
