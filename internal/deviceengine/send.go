@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/deviceengine/storepb"
@@ -17,6 +18,9 @@ import (
 
 // MaxPlaintextBytes bounds the plaintext of one message.
 const MaxPlaintextBytes = korvelv1.MaxMessageBytes - 1<<10
+
+// commitPauseMargin is the time allowed for applying the commits that a refusal carries.
+const commitPauseMargin = 20 * time.Millisecond
 
 var (
 	// errCommitFirst reports that the leaf is stale or that proposals are waiting.
@@ -32,6 +36,8 @@ type outgoingMessage struct {
 	plaintext []byte
 	// idempotency is nil for a call without an idempotency key.
 	idempotency *idempotentSend
+	// commitPause is SendRequest.commit_pause_ms for the next attempt.
+	commitPause time.Duration
 }
 
 // Send encrypts plaintext for the group and returns once the message is durable in its log.
@@ -72,13 +78,14 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 	// A restored store would repeat the generations of the messages sent since its backup.
 	needsSync := m.group.getView().isUnverified
 	for attemptCount := 1; ; attemptCount++ {
-		prepare := m.group.ensureCurrent
+		start, prepare := time.Now(), m.group.ensureCurrent
 		if needsSync {
 			prepare = m.syncGroup
 		}
 		if err := prepare(ctx); err != nil {
 			return Position{}, err
 		}
+		epoch := m.group.getView().epoch
 		position, err := m.attemptSend(ctx)
 		if !isOutdatedMessage(err) && !isAnyError(err, errNotActive, errStateChanged) {
 			return position, err
@@ -89,6 +96,11 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 			if err := m.group.awaitUnseal(ctx, missed.Epoch); err != nil {
 				return Position{}, err
 			}
+		}
+		if hasCode(err, korvelv1.Error_WRONG_EPOCH) && missed.GetEpoch() > epoch {
+			// Later attempts include the wait for a pause, so only the first measures the round trip.
+			m.commitPause = min(cmp.Or(m.commitPause, time.Since(start)+commitPauseMargin)*5/4, time.Minute)
+			continue
 		}
 		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount-1, maxConflictDelay)); err != nil {
 			return Position{}, err
@@ -101,6 +113,7 @@ func (m *outgoingMessage) attemptSend(ctx context.Context) (Position, error) {
 	if err != nil {
 		return Position{}, err
 	}
+	request.CommitPauseMs = uint32(m.commitPause.Milliseconds())
 	if m.idempotency != nil {
 		m.idempotency.saveRequest(request, epoch)
 	}

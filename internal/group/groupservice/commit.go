@@ -122,6 +122,7 @@ func (c *handshakeCall) tryCommit() error {
 		return err
 	})
 	c.readLockCount++ // This request's own acquisition changed nothing.
+	c.yieldToSenders()
 	// A commit that has lost its epoch meanwhile, or that a copy has applied, is answered as such.
 	if err := cmp.Or(c.checkTurn(), err); err != nil {
 		return err

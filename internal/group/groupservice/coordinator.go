@@ -21,6 +21,7 @@ const (
 type coordinator struct {
 	sync.Mutex
 	scheduler   group.CommitScheduler
+	pause       group.CommitPause
 	repairLease group.RepairLease
 	sealWait    group.SealWait
 	// epoch is the one that scheduler refers to.
@@ -117,7 +118,7 @@ func (s *coordinatorSet) lockGroup(id group.ID) (_ *coordinator, unlock func()) 
 
 func isUnused(_ group.ID, c *coordinator) bool {
 	now := time.Now()
-	return c.referenceCount == 0 && c.scheduler.IsIdle(now) && c.repairLease.IsIdle(now) && c.sealWait.IsIdle(now)
+	return c.referenceCount == 0 && c.scheduler.IsIdle(now) && c.pause.IsIdle(now) && c.repairLease.IsIdle(now) && c.sealWait.IsIdle(now)
 }
 
 func (s *coordinatorSet) runCleanup(ctx context.Context) {

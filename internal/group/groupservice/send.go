@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/servicepb"
@@ -54,6 +55,7 @@ type messageCall struct {
 	user          string
 	afterSequence uint64
 	canEscrow     bool
+	commitPause   time.Duration
 	command       []byte
 	reply         replyFunc
 }
@@ -64,7 +66,7 @@ func (s *service) sendMessage(ctx context.Context, id group.ID, buffer *sendBuff
 	command, err := group.EncodeMessage(id, user, request)
 	c := &messageCall{
 		service: s, ctx: ctx, id: id, user: user, afterSequence: request.AfterSequence, canEscrow: request.CanEscrow,
-		command: command, reply: reply,
+		commitPause: time.Duration(request.CommitPauseMs) * time.Millisecond, command: command, reply: reply,
 	}
 	sendBuffers.Put(buffer)
 	switch {
@@ -156,6 +158,8 @@ func (c *messageCall) refuseMessage(err error) {
 	if refusal.Code == korvelv1.Error_GROUP_SEALED {
 		// The siblings learn of the sender one round trip before its AwaitUnseal, which repeats a failure here.
 		_, _ = sender.waitAsSender(0)
+	} else if refusal.Code == korvelv1.Error_WRONG_EPOCH && c.commitPause > 0 {
+		sender.pauseCommits(c.commitPause)
 	}
 	if isEpochRefusal(err) {
 		refusal.Missed, _ = sender.fetchReplay(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true})

@@ -1072,6 +1072,9 @@ type SendRequest struct {
 	// The log cursor of the state that encrypted message. The service searches the records after
 	// it for an earlier copy of message and for a duplicate generation_id.
 	AfterSequence uint64 `protobuf:"varint,4,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	// If the epoch has ended, the refusal comes at the start of a pause of the group's ordinary commits,
+	// which lasts this long, up to 1 s. A sender sets it after a first WRONG_EPOCH.
+	CommitPauseMs uint32 `protobuf:"varint,5,opt,name=commit_pause_ms,json=commitPauseMs,proto3" json:"commit_pause_ms,omitempty"`
 	// The sender handles ESCROW_REQUIRED. Otherwise evicted users may be unable to read message.
 	CanEscrow     bool `protobuf:"varint,10,opt,name=can_escrow,json=canEscrow,proto3" json:"can_escrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1125,6 +1128,13 @@ func (x *SendRequest) GetGenerationId() []byte {
 func (x *SendRequest) GetAfterSequence() uint64 {
 	if x != nil {
 		return x.AfterSequence
+	}
+	return 0
+}
+
+func (x *SendRequest) GetCommitPauseMs() uint32 {
+	if x != nil {
+		return x.CommitPauseMs
 	}
 	return 0
 }
@@ -2406,11 +2416,12 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\a \x01(\rR\fretryAfterMs\x12#\n" +
 	"\rgroup_context\x18\n" +
 	" \x01(\fR\fgroupContext\x12\x19\n" +
-	"\bleaf_key\x18\v \x01(\fR\aleafKey\"\x98\x01\n" +
+	"\bleaf_key\x18\v \x01(\fR\aleafKey\"\xc0\x01\n" +
 	"\vSendRequest\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\fR\fgenerationId\x12%\n" +
-	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\x12\x1d\n" +
+	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\x12&\n" +
+	"\x0fcommit_pause_ms\x18\x05 \x01(\rR\rcommitPauseMs\x12\x1d\n" +
 	"\n" +
 	"can_escrow\x18\n" +
 	" \x01(\bR\tcanEscrowJ\x04\b\x03\x10\x04\"*\n" +

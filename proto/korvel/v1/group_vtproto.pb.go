@@ -401,6 +401,7 @@ func (m *SendRequest) CloneVT() *SendRequest {
 	}
 	r := new(SendRequest)
 	r.AfterSequence = m.AfterSequence
+	r.CommitPauseMs = m.CommitPauseMs
 	r.CanEscrow = m.CanEscrow
 	if rhs := m.Message; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1739,6 +1740,11 @@ func (m *SendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x50
+	}
+	if m.CommitPauseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitPauseMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.AfterSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterSequence))
@@ -3139,6 +3145,9 @@ func (m *SendRequest) SizeVT() (n int) {
 	}
 	if m.AfterSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterSequence))
+	}
+	if m.CommitPauseMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitPauseMs))
 	}
 	if m.CanEscrow {
 		n += 2
@@ -5797,6 +5806,25 @@ func (m *SendRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AfterSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitPauseMs", wireType)
+			}
+			m.CommitPauseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitPauseMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
