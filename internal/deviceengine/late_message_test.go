@@ -82,3 +82,21 @@ func TestStoreFromBeforeItApprovedALinkReadsEverything(t *testing.T) {
 		})
 	}
 }
+
+func TestLinkThatCannotCarryPastEpochsLosesNoMessage(t *testing.T) {
+	h := newHarness(t)
+	sender := newLateSender(h)
+	phone := h.enrolUser(func(config *deviceengine.Config) { config.Hooks.MaxTransferBytes = 1 })
+	group := h.createGroup(phone, sender.device)
+	var tablet *fixture.Device
+	sender.sendAround(group, func() {
+		h.requireSuccess(phone.UpdateLeaf(h.ctx, group))
+		tablet = h.linkDevice(phone)
+	})
+	h.requireMessageCount(tablet, group, 1)
+	secrets, err := tablet.ExportSecrets()
+	h.requireNoError(err)
+	if encoded := secrets.Groups[group].Group.MarshalPastEpochs(0); len(encoded) > 0 {
+		t.Errorf("the transfer had %d bytes of past epochs, expected none", len(encoded))
+	}
+}
