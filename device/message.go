@@ -39,6 +39,9 @@ const (
 	// EventMalformedCommit reports a commit of Sender that this device cannot process. The
 	// device recovers by itself.
 	EventMalformedCommit = deviceengine.EventMalformedCommit
+	// EventRestored reports that the service has lost the end of the group's log in a restore. The records
+	// after LastSequence, which is zero if it is unknown, will reach no member that lacks them.
+	EventRestored = deviceengine.EventRestored
 	// EventMembersChanged reports a commit of Sender that added, removed or replaced leaves.
 	EventMembersChanged = deviceengine.EventMembersChanged
 )

@@ -21,6 +21,7 @@ func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{Use: "backup", Short: "Back up and restore a cluster", Args: cobra.NoArgs, RunE: printHelp}
 	command.PersistentFlags().StringVar(&options.configPath, "config", "/etc/korvel/node.toml", "configuration `file` of a node")
 	command.AddCommand(options.newBackupCreateCommand(), newBackupVerifyCommand(), options.newBackupRestoreCommand())
+	command.AddCommand(options.newBackupResumeCommand(), options.newBackupLedgerCommand())
 	return command
 }
 

@@ -9,19 +9,17 @@ import (
 	"slices"
 	"strconv"
 	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/node"
-	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/shard"
 )
 
 const unsafeRecoveryWarning = `Unsafe recovery restarts a shard from its most current reachable replica.
-Acknowledged writes that only the lost replicas held are gone: a revoked device can regain access,
-a used KeyPackage or generation can be issued again, and devices can be ahead of a group's log.
+Acknowledged messages and commits that only the lost replicas held are gone. The shard then
+serves nothing until "korvel backup resume" has repeated its lost revocations and removals.
 Never start the lost disks again.`
 
 // membershipOptions holds the flags that the membership subcommands share.
@@ -48,25 +46,7 @@ func newMembershipCommand() *cobra.Command {
 }
 
 func (o *membershipOptions) runWithClient(ctx context.Context, run func(*cluster.Node) error) error {
-	config, err := node.LoadConfig(o.configPath)
-	if err != nil {
-		return err
-	}
-	identity, err := pki.LoadIdentity(config.SecretsDirectory)
-	if err != nil {
-		return err
-	}
-	var seeds []cluster.Member
-	for _, member := range slices.Concat(config.Cluster.SeedMembers, config.Cluster.InitialMembers) {
-		seeds = append(seeds, cluster.Member(member))
-	}
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	client, err := cluster.Connect(ctx, pki.NewPeerTLSConfig(func() *pki.Identity { return identity }), seeds)
-	if err != nil {
-		return err
-	}
-	return errors.Join(run(client), client.Close())
+	return node.RunAsOperator(ctx, o.configPath, run)
 }
 
 func (o *membershipOptions) newStatusCommand() *cobra.Command {

@@ -48,5 +48,12 @@ func TestMembershipCommands(t *testing.T) {
 	runUntil("nothing was changed", "recover-unsafely", "group-0")
 	runUntil("the cluster is not healthy", "status")
 	runUntil("group-0: recovered\n<nil>", "recover-unsafely", "placement-0", "account-0", "group-0", "--accept-data-loss")
+	runUntil("fenced (recovered unsafely)", "status")
+	resume := newBackupCommand()
+	resume.SetOut(t.Output())
+	resume.SetArgs([]string{"resume", "--config", nodes[0].ConfigPath})
+	if err := resume.ExecuteContext(t.Context()); err != nil {
+		t.Fatal(err)
+	}
 	runUntil(`{"healthy":true`, "status", "--json")
 }

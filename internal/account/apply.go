@@ -20,6 +20,9 @@ type Result struct {
 	// may release the KeyPackages.
 	BlockingAttempts []*servicepb.JoinAttempt
 	Changes          []*Change
+	// NeedsLedger means that the reply must wait for ledger.WaitForReplication.
+	NeedsLedger bool
+	Restore     *servicepb.RestoreResult
 }
 
 // Change describes the effect of a command on one account.
@@ -49,6 +52,10 @@ type transaction struct {
 	editors      map[string]*editor
 	editorsOrder []*editor
 	shardState   *accountpb.ShardState
+	// rollbackStart caches getRollbackStart.
+	rollbackStart *uint64
+	// isReplay is set for a command from the ledger.
+	isReplay bool
 }
 
 // editor modifies one account within a transaction.
@@ -65,10 +72,16 @@ type editor struct {
 func Apply(store shard.Store, command *accountpb.Command) *Result {
 	requireFormatVersion(command.FormatVersion)
 	t := &transaction{store: store, unixMs: command.UnixMs, caller: command.Caller, editors: map[string]*editor{}}
-	if t.result.Err = t.executeCommand(command); t.result.Err == nil {
+	t.applyCommand(command)
+	return &t.result
+}
+
+func (t *transaction) applyCommand(command *accountpb.Command) {
+	t.result.Err = t.executeCommand(command)
+	if t.result.Err == nil {
+		t.recordInLedger(command)
 		t.saveRows()
 	}
-	return &t.result
 }
 
 // ApplyEncoded is Apply for an encoded command.
@@ -110,6 +123,10 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		t.editAccount(body.RecordEviction.User).recordEviction(body.RecordEviction)
 	case *accountpb.Command_RecordSeal:
 		t.editAccount(t.caller.User).recordSeal(body.RecordSeal)
+	case *accountpb.Command_Replay:
+		t.replayEntry(body.Replay)
+	case *accountpb.Command_Restore:
+		t.applyRestoreStep(body.Restore)
 	case *accountpb.Command_ExpireRows:
 		t.expireRows()
 	default:

@@ -34,7 +34,7 @@ func (e *editor) reserveGenerations(request *korvelv1.ReserveGenerationsRequest)
 	if err := checkCredentialCount(e.CredentialRevocationCount, e.RevocationCount); err != nil {
 		return err
 	}
-	if !e.takeGenerations(request.OperationType, request.Count) {
+	if e.CredentialEpoch < e.MinCredentialEpoch || !e.takeGenerations(request.OperationType, request.Count) {
 		return korvelv1.Errorf(korvelv1.Error_GENERATIONS_EXHAUSTED, "all %d generations of operation_type %d are reserved: start a derivation epoch",
 			virtualclient.MaxGenerations, request.OperationType)
 	}

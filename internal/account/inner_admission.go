@@ -26,11 +26,14 @@ type InnerSnapshot struct {
 	group   *accountpb.InnerGroup
 	// linkKeyPackages is indexed by the key of a linking device.
 	linkKeyPackages map[string][]byte
+	incarnation     uint64
 }
 
 // ReadInnerSnapshot copies what admission needs, so that it can run without a lock.
 func ReadInnerSnapshot(reader shard.Reader, caller *servicepb.Caller) *InnerSnapshot {
-	snapshot := &InnerSnapshot{caller, GetAccount(reader, caller.User), GetInnerGroup(reader, caller.User), map[string][]byte{}}
+	snapshot := &InnerSnapshot{
+		caller, GetAccount(reader, caller.User), GetInnerGroup(reader, caller.User), map[string][]byte{}, GetShardState(reader).Incarnation,
+	}
 	for _, key := range snapshot.account.GetLinkingKeys() {
 		snapshot.linkKeyPackages[string(key)] = getDevice(reader, caller.User, key).GetDevice().GetKeyPackage()
 	}
@@ -222,7 +225,8 @@ func (s *InnerSnapshot) buildTransition(public *mls.PublicGroup, body, groupInfo
 		return nil, newInvalidError("tree: %v", err)
 	}
 	transition := &accountpb.InnerTransition{
-		CredentialEpoch: s.account.GetCredentialEpoch() + 1, RevocationCount: s.account.GetRevocationCount(), Body: body,
+		CredentialEpoch: max(s.account.GetCredentialEpoch(), korvelv1.ComputeIncarnationStart(s.incarnation)) + 1,
+		RevocationCount: s.account.GetRevocationCount(), Body: body,
 		Group: &accountpb.InnerGroup{PublicState: public.MarshalState(), TreeSnapshot: treeSnapshot, GroupInfo: groupInfo},
 	}
 	err = public.Tree().VisitLeaves(func(_ mls.LeafIndex, leaf *mls.LeafNode) error {

@@ -36,7 +36,9 @@ func (e *editor) uploadKeyPackages(upload *accountpb.Upload) error {
 	}
 	knownCount := 0
 	for _, entry := range upload.Entries {
-		if e.hasRow(tableKeyPackage, entry.Ref) {
+		if entry.Row.CredentialEpoch < e.MinCredentialEpoch {
+			return korvelv1.Errorf(korvelv1.Error_STALE_CREDENTIAL, "KeyPackage %x has a credential from before a restore", entry.Ref)
+		} else if e.hasRow(tableKeyPackage, entry.Ref) {
 			knownCount++
 		} else if entry.Row.ExpiryUnixMs <= e.DeletedExpiryUnixMs {
 			return korvelv1.Errorf(korvelv1.Error_EXPIRED, "KeyPackage %x expires no later than one that the service has deleted as expired", entry.Ref)

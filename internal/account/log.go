@@ -43,8 +43,12 @@ func (e *editor) findReceipt(kind korvelv1.AccountRecord_Kind, body []byte) bool
 
 // appendRecord sets the record's sequence, sender and revocation count, and stores it.
 func (e *editor) appendRecord(record *korvelv1.AccountRecord) *korvelv1.AccountRecord {
+	if start := e.getRollbackStart(); e.HeadSequence < start {
+		record.PreviousSequence = e.HeadSequence
+		e.HeadSequence, e.SkippedSequenceCount = start-1, e.SkippedSequenceCount+start-1-e.HeadSequence
+	}
 	e.HeadSequence++
-	record.Sequence, record.DeviceKey, record.RevocationCount = e.HeadSequence, e.caller.DeviceKey, e.RevocationCount
+	record.Sequence, record.DeviceKey, record.RevocationCount = e.HeadSequence, e.caller.GetDeviceKey(), e.RevocationCount
 	e.setRow(tableRecord, encodeUint64(record.Sequence), record)
 	e.store.Set(e.buildReceiptKey(record.Kind, record.Body), encodeUint64(record.Sequence))
 	e.LogBytes += uint64(len(record.Body))
@@ -55,20 +59,32 @@ func (e *editor) appendRecord(record *korvelv1.AccountRecord) *korvelv1.AccountR
 }
 
 func (e *editor) trimLog() {
-	for e.HeadSequence-e.TrimmedSequence > maxLogRecords || e.LogBytes > maxLogBytes {
-		record := getRecord(e.store, e.user, e.TrimmedSequence+1)
+	for e.HeadSequence-e.TrimmedSequence-e.SkippedSequenceCount > maxLogRecords || e.LogBytes > maxLogBytes {
+		record := findRecordAfter(e.store, e.user, e.TrimmedSequence)
 		if record == nil {
 			return // Only after a storage failure, which discards the transaction.
 		}
 		e.deleteRow(tableRecord, encodeUint64(record.Sequence))
 		e.store.Delete(e.buildReceiptKey(record.Kind, record.Body))
-		e.TrimmedSequence++
+		e.TrimmedSequence, e.SkippedSequenceCount = record.Sequence, e.SkippedSequenceCount-(record.Sequence-1-e.TrimmedSequence)
 		e.LogBytes -= uint64(len(record.Body))
 	}
 }
 
 func getRecord(reader shard.Reader, user string, sequence uint64) *korvelv1.AccountRecord {
 	return getRow[korvelv1.AccountRecord](reader, tableRecord.buildUserKey(user, encodeUint64(sequence)))
+}
+
+// findRecordAfter returns the record that follows sequence, which a restore may have skipped or lost.
+func findRecordAfter(reader shard.Reader, user string, sequence uint64) *korvelv1.AccountRecord {
+	next := getRecord(reader, user, sequence+1)
+	if next == nil {
+		scanRows(reader, tableRecord.buildUserKey(user, nil), encodeUint64(sequence+1), func(record *korvelv1.AccountRecord) bool {
+			next = record
+			return false
+		})
+	}
+	return next
 }
 
 // BuildHead returns the AccountUpdate for a device whose cursors are current. account may be nil.
@@ -102,9 +118,12 @@ func BuildUpdate(reader shard.Reader, user string, cursors *korvelv1.SyncAccount
 
 	sequence, byteCount := max(cursors.GetAfterSequence(), account.GetTrimmedSequence()), 0
 	revokedBytes := map[korvelv1.AccountRecord_Kind]int{}
-	for ; sequence < update.HeadSequence && byteCount < maxBytes; sequence++ {
-		record := getRecord(reader, user, sequence+1)
-		update.Records = append(update.Records, record)
+	for sequence < update.HeadSequence && byteCount < maxBytes {
+		record := findRecordAfter(reader, user, sequence)
+		if record == nil {
+			break // Only after a storage failure, which fails the read.
+		}
+		update.Records, sequence = append(update.Records, record), record.Sequence
 		if len(record.GetDeviceKey()) == 0 || containsKey(account.ActiveKeys, record.DeviceKey) {
 			byteCount += record.SizeVT()
 		} else if total := revokedBytes[record.Kind] + len(record.Body); total <= maxRevokedBytes {

@@ -66,7 +66,8 @@ func (e *editor) replaceMembership(previousRow *accountpb.MembershipRow, next *k
 	if previousRow != nil {
 		e.deleteRow(tableChange, encodeUint64(previousRow.Version))
 	}
-	e.MembershipVersion++
+	e.MembershipVersion = max(e.MembershipVersion, e.getRollbackStart()) + 1
+	next.Incarnation = korvelv1.GetIncarnation(e.MembershipVersion)
 	e.change.Memberships = append(e.change.Memberships, next)
 	row := &accountpb.MembershipRow{Membership: next, Version: e.MembershipVersion}
 	if previousRow.GetIsCountedAsEvicted() {

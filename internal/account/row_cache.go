@@ -9,7 +9,7 @@ import (
 // maxCachedRows is about 10 MB of typical rows.
 const maxCachedRows = 1 << 15
 
-// RowCache keeps the account and intent rows that Apply used last: each join reads three of them
+// RowCache keeps the shard, account and intent rows that Apply used last: each join reads four of them
 // on every replica. Its zero value is empty. It never affects a result.
 type RowCache struct{ store cachingStore }
 
@@ -27,7 +27,7 @@ type cachingStore struct {
 }
 
 func isCachedKey(key []byte) bool {
-	return table(key[0]) == tableAccount || table(key[0]) == tableIntent
+	return table(key[0]) == tableAccount || table(key[0]) == tableIntent || table(key[0]) == tableShard
 }
 
 func (s *cachingStore) Get(key []byte) ([]byte, bool) {

@@ -43,6 +43,12 @@ func Connect(ctx context.Context, tlsConfig *tls.Config, seeds []Member) (*Node,
 	return n, nil
 }
 
+// ListDataNodes returns the nodes of the known topology that store data.
+func (n *Node) ListDataNodes() []shard.NodeID {
+	topology := n.topology.Load()
+	return slices.DeleteFunc(topology.listNodeIDs(), func(id shard.NodeID) bool { return topology.Nodes[id].GatewayOnly })
+}
+
 // nodeEdit is the request of placementEditNode.
 type nodeEdit struct {
 	ID       shard.NodeID `json:"id"`
@@ -162,7 +168,7 @@ var ErrHasQuorum = errors.New("the shard has a quorum and needs no recovery")
 
 // RecoverShardUnsafely restarts a shard that has lost its quorum for good from
 // the replica that SelectRecoverySource chooses. Acknowledged writes that this
-// replica lacks, revocations included, are lost.
+// replica lacks are lost, so the shard stays fenced until package restore resumes it.
 func (n *Node) RecoverShardUnsafely(ctx context.Context, id shard.ID) error {
 	source, err := n.SelectRecoverySource(ctx, id)
 	if err == nil {

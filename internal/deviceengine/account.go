@@ -57,6 +57,8 @@ type account struct {
 	lastResortSequence uint64
 	// doneCount is the count of the latest revocation that was done at the membership cursor.
 	doneCount uint64
+	// indexIncarnation is the latest incarnation for which endLostMemberships has run.
+	indexIncarnation uint64
 	// epochsDeadline is until when the device waits for missed epochs after an inner resync.
 	epochsDeadline time.Time
 }
@@ -181,10 +183,14 @@ func (a *account) sync(ctx context.Context) error {
 	}
 	defer a.syncMutex.unlock()
 	for a.completedSync <= earlierSyncs {
-		number := a.startedSyncs.Add(1)
+		number, knownCount := a.startedSyncs.Add(1), a.revocationCount.Load()
 		response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_SyncAccount{SyncAccount: a.buildSyncRequest()}})
 		if err != nil {
 			return err
+		}
+		if update := response.GetAccount(); korvelv1.GetIncarnation(update.GetHeadSequence()) > 0 && update.RevocationCount < knownCount {
+			a.device.stop(errLostRevocation)
+			return errLostRevocation
 		}
 		if isComplete, err := a.applySyncResponse(response); err != nil {
 			return err
@@ -204,7 +210,7 @@ func (a *account) applySyncResponse(response *korvelv1.Response) (isComplete boo
 		return false, fmt.Errorf("%w: no AccountUpdate", errInvalidResponse)
 	}
 	a.mutex.Lock()
-	if len(update.Records) > 0 && update.Records[0].Sequence > a.stored.Sequence+1 {
+	if len(update.Records) > 0 && update.Records[0].Sequence > a.stored.Sequence && !a.isNextRecord(update.Records[0]) {
 		a.stored.Sequence, a.stored.InnerIsLost = update.Records[0].Sequence-1, true
 	}
 	a.mutex.Unlock()
@@ -265,7 +271,7 @@ type accountChange struct {
 func (c *accountChange) apply(update *korvelv1.AccountUpdate) error {
 	sequence, version := c.stored.Sequence, c.stored.MembershipVersion
 	defer func() {
-		if c.stored.Sequence != sequence || c.stored.MembershipVersion != version {
+		if c.stored.Sequence != sequence || c.stored.MembershipVersion != version || len(c.changes) > 0 {
 			c.save(c.changes)
 		}
 	}()
@@ -278,11 +284,11 @@ func (c *accountChange) apply(update *korvelv1.AccountUpdate) error {
 		c.revocationCount.Store(update.RevocationCount)
 	}
 	for _, record := range update.Records {
-		if record.Sequence == c.stored.Sequence+1 {
+		if c.isNextRecord(record) {
 			if err := c.applyRecord(record); err != nil {
 				return fmt.Errorf("applying account record %d: %w", record.Sequence, err)
 			}
-			c.stored.Sequence++
+			c.stored.Sequence = record.Sequence
 		}
 	}
 	if update.AfterMembershipVersion <= version && update.MembershipVersion > version {
@@ -290,6 +296,9 @@ func (c *accountChange) apply(update *korvelv1.AccountUpdate) error {
 			c.applyMembership(membership)
 		}
 		c.stored.MembershipVersion = update.MembershipVersion
+	}
+	if !update.HasMore && c.stored.MembershipVersion >= update.MembershipVersion {
+		c.endLostMemberships(update.MembershipVersion)
 	}
 	for _, status := range update.Revocations {
 		if status.Done || update.MembershipVersion >= version {

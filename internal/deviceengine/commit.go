@@ -102,11 +102,14 @@ func (g *group) submitUntilAccepted(ctx context.Context, plan commitPlan, prepar
 				return *position, nil
 			}
 		}
+		sequence := g.getView().sequence
 		if result, err = g.attemptCommit(ctx, plan, result.conflict); result.proposal != nil {
 			proposals = append(proposals, result.proposal)
 		} else if isAnyError(err, ErrNotMember, ErrAlreadyMember) && attemptCount == 1 {
 			// The state may be behind, or the leaf evicted.
 			err = g.sync(ctx)
+		} else if hasCode(err, korvelv1.Error_INVALID_ARGUMENT) && g.wasRestoredAfter(ctx, sequence) {
+			err = nil
 		}
 		if err != nil {
 			return Position{}, err

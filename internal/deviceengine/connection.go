@@ -108,6 +108,8 @@ func (d *Device) Connect() {
 			c.markTimeKnown()
 			if response.GetState() == korvelv1.Device_ACTIVE && d.isEnrolled.Load() {
 				c.spawn(func() { d.resume(c, hello) })
+			} else if d.isEnrolled.Load() {
+				c.spawn(func() { d.verifyEnrolment(c.ctx) })
 			}
 		},
 		GroupUpdate:   d.handleGroupUpdate,

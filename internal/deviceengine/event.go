@@ -34,11 +34,14 @@ const (
 	EventMalformedCommit
 	// EventMembersChanged reports a commit of Sender that added, removed or replaced leaves.
 	EventMembersChanged
+	// EventRestored reports that the service has lost the end of the group's log in a restore. The records
+	// after LastSequence, which is zero if it is unknown, will reach no member that lacks them.
+	EventRestored
 )
 
 var eventKindNames = map[EventKind]string{
 	EventMessage: "message", EventGap: "gap", EventJoined: "joined", EventRemoved: "removed", EventMalformedCommit: "malformed_commit",
-	EventMembersChanged: "members_changed",
+	EventMembersChanged: "members_changed", EventRestored: "restored",
 }
 
 // String returns the kind's name in snake case.

@@ -51,6 +51,7 @@ func (t *transaction) applyIndexedRemoval() error {
 	if view := t.group.getView(); view.needsRemoval() {
 		sequence := view.getLatestRemoval()
 		t.reportGap(sequence - 1)
+		t.reportLostJoin(view.membership)
 		t.dropState(statusRemoved, 0)
 		t.sequence = max(t.sequence, sequence)
 		t.addEvent(EventRemoved, &korvelv1.Record{Sequence: t.sequence}, nil)
@@ -133,7 +134,9 @@ func (g *group) fetchRecords(ctx context.Context, maxBytes uint32) error {
 		if records[0].Sequence <= view.sequence {
 			return fmt.Errorf("%w: fetch after sequence %d returned sequence %d", errInvalidResponse, view.sequence, records[0].Sequence)
 		}
-		lastMissing = records[0].Sequence - 1
+		lastMissing = getPreviousSequence(records[0])
+	} else if entry := view.membership; entry.GetState() != korvelv1.Membership_MEMBER && entry.GetSequence() > max(lastMissing, view.sequence) {
+		isRefused = true // A restore has ended the membership, so no record does.
 	}
 	if isRefused || lastMissing > view.sequence {
 		err := g.updateActive(func(t *transaction) error {

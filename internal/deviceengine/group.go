@@ -98,6 +98,8 @@ type groupView struct {
 	isUnverified bool
 	// isRepairing is set while this device restores the other members, and hasRepaired from then on.
 	isRepairing, hasRepaired bool
+	// hasRemovedLeaves is Restore.has_removed_leaves, until the group is rebuilt.
+	hasRemovedLeaves bool
 }
 
 // isMember reports whether, as far as the device knows, the user has a leaf or may rejoin.
@@ -181,8 +183,8 @@ type group struct {
 	isPermanent bool
 
 	// commitMutex serialises this device's commits, except refreshes and repairs, which wait for nothing.
-	commitMutex, joinMutex             contextMutex
-	followTask, upkeepTask, repairTask task
+	commitMutex, joinMutex, rebuildMutex contextMutex
+	followTask, upkeepTask, repairTask   task
 	// refusalMutex lets one sender at a time wait for a seal's end or make a deposit. depositCount counts those.
 	refusalMutex contextMutex
 	depositCount atomic.Uint32
@@ -261,6 +263,9 @@ func (g *group) trimQueue() {
 func (g *group) getApplicableRecords() []*korvelv1.Record {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if len(g.queue) > 0 && g.queue[0].Kind == korvelv1.Record_RESTORE && getPreviousSequence(g.queue[0]) <= g.view.sequence {
+		return g.queue[:1]
+	}
 	count := 0
 	for count < len(g.queue) && g.queue[count].Sequence == g.view.sequence+1+uint64(count) {
 		count++

@@ -28,6 +28,8 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 		} else if c.stored.InnerIsLost || c.hasInnerLeaf(record.Body) {
 			c.stored.RevokedKeys = append(c.stored.RevokedKeys, record.Body)
 		}
+	case korvelv1.AccountRecord_RESTORE:
+		c.applyRestoreRecord(record)
 	case korvelv1.AccountRecord_KEY_PACKAGE_UPLOAD:
 		// A Welcome for a KeyPackage that cannot be derived leads to a resync.
 		if err := d.keyring.ProcessKeyPackageUpload(record.Body); err != nil {
@@ -105,6 +107,7 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 		}
 		a.stored.InnerGroup = encoded
 	}
+	a.dropRolledBackEpochs(transition.Inner)
 	a.inner = transition.Inner
 	a.stored.PendingTransition, a.stored.InnerIsLost = nil, false
 	a.trimRevokedKeys()

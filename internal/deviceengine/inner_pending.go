@@ -37,6 +37,9 @@ func (a *account) waitForPending(ctx context.Context) error {
 
 // dropObsoletePending returns the deletions of the commits whose epoch has ended.
 func (a *account) dropObsoletePending() (deletions []store.Change) {
+	if a.mayRollBackInnerGroup() {
+		return nil // The resync that is pending has a lower epoch than the lost one.
+	}
 	for key, pending := range a.pending {
 		if pending.Inner.Group().Epoch() <= a.inner.Group().Epoch() {
 			delete(a.pending, key)

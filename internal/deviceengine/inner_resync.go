@@ -63,7 +63,8 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 		return err
 	}
 	err = a.update(func() error {
-		if known := a.inner.Group().Context(); !bytes.Equal(known.GroupID, info.Context.GroupID) || info.Context.Epoch < known.Epoch {
+		known := a.inner.Group().Context()
+		if !bytes.Equal(known.GroupID, info.Context.GroupID) || info.Context.Epoch < known.Epoch && !a.mayRollBackInnerGroup() {
 			return fmt.Errorf("%w: GroupInfo at epoch %d does not continue inner epoch %d", errInvalidResponse, info.Context.Epoch, known.Epoch)
 		}
 		for _, device := range devices {

@@ -131,8 +131,13 @@ func (g *group) followJoin(ctx context.Context, view groupView, join *korvelv1.G
 		epoch++
 	}
 	// The creation is the only join of epoch 0, and precedes every state that can be lost.
-	if join.GetSequence() < view.sequence || view.status != statusNew && epoch <= view.epoch {
+	if join.GetSequence() < view.sequence || view.status != statusNew && epoch <= view.getSeenEpoch(join.GetSequence()) {
 		return nil, fmt.Errorf("%w: epoch %d is not after epoch %d", errUnusableJoin, epoch, view.epoch)
+	}
+	if view.status != statusNew {
+		if err := g.device.account.verifyIncarnation(ctx, join.GetSequence()); err != nil {
+			return nil, err
+		}
 	}
 	follow := g.followSibling
 	if join.GetKind() == korvelv1.GetJoinResponse_WELCOME {
@@ -323,11 +328,14 @@ func (d *Device) CreateGroupWithID(ctx context.Context, id GroupID) error {
 		if request.Tree, err = created.Group.Tree().Marshal(); err != nil {
 			return err
 		}
-		if _, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_CreateGroup{CreateGroup: request}}); err != nil {
+		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_CreateGroup{CreateGroup: request}})
+		if err != nil {
 			d.consumeIfRefused(created.Operation, err)
 			return err
 		}
-		joined := &joinedState{Joined: *created, sequence: 1, committer: d.User(), unixMs: d.clock.readTime().UnixMilli()}
+		joined := &joinedState{
+			Joined: *created, sequence: response.GetCommit().GetSequence(), committer: d.User(), unixMs: d.clock.readTime().UnixMilli(),
+		}
 		return g.update(func(t *transaction) error { return t.adoptJoin(joined) })
 	})
 }

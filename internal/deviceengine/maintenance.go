@@ -33,7 +33,9 @@ func (g *group) runUpkeep(ctx context.Context) error {
 		return err
 	}
 	return g.device.runDeferred(ctx, estimatedJoinBytes, func(ctx context.Context) (err error) {
-		if !isObsolete(g.getView()) {
+		if g.getView().hasRemovedLeaves {
+			_, err = g.ensureRebuilt(ctx)
+		} else if !isObsolete(g.getView()) {
 			_, err = g.commit(ctx, commitPlan{isObsolete: isObsolete})
 		}
 		return err

@@ -92,29 +92,34 @@ func (g *group) attemptRepair(ctx context.Context, view groupView) error {
 	if view.needsJoin() {
 		return g.device.runDeferred(ctx, estimatedJoinBytes, g.join)
 	}
-	var isGranted bool
+	var lease *korvelv1.LeaseRepairResponse
 	err := g.device.runDeferred(ctx, estimatedRecordBytes, func(ctx context.Context) (err error) {
-		isGranted, err = g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{AfterSequence: max(view.sequence-1, view.unusableJoin)})
+		lease, err = g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{AfterSequence: max(view.sequence-1, view.unusableJoin)})
 		return err
 	})
 	if err != nil {
 		return err
-	} else if isGranted {
+	} else if lease.GetGranted() {
 		return g.restoreMembers(ctx, view)
 	}
 	pollInterval := minRepairPollInterval + backoff.DrawJitter(2*repairDelayPerMember*time.Duration(view.memberCount))
 	return g.waitForRepair(ctx, pollInterval, groupView.isLockedOut)
 }
 
-func (g *group) callLeaseRepair(ctx context.Context, request *korvelv1.LeaseRepairRequest) (isGranted bool, err error) {
+func (g *group) callLeaseRepair(ctx context.Context, request *korvelv1.LeaseRepairRequest) (*korvelv1.LeaseRepairResponse, error) {
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_LeaseRepair{LeaseRepair: request}})
 	g.recordReportedJoin(response.GetRepairLease().GetLatestJoinSequence())
-	return response.GetRepairLease().GetGranted(), err
+	return response.GetRepairLease(), err
 }
 
 // restoreMembers is the work of the lease's holder. After a failure the lease is left to expire, which
 // limits the rate at which repairs claim KeyPackages.
 func (g *group) restoreMembers(ctx context.Context, locked groupView) error {
+	if korvelv1.GetIncarnation(locked.sequence) > 0 {
+		if wasPending, err := g.ensureRebuilt(ctx); wasPending || err != nil {
+			return err
+		}
+	}
 	g.setRepairing(true)
 	defer g.setRepairing(false)
 	ctx = withPriority(ctx, priorityRefresh)

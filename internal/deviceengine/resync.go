@@ -34,7 +34,7 @@ func (g *group) attemptResync(ctx context.Context) (result attemptResult, err er
 		}
 		var prepared *submission
 		err = d.config.Shared.limiter.run(ctx, func() (err error) {
-			prepared, err = g.prepareResync(response.GetGroupInfo(), view.epoch, generation)
+			prepared, err = g.prepareResync(response.GetGroupInfo(), view.getSeenEpoch(response.GetGroupInfo().GetHeadSequence()), generation)
 			return err
 		})
 		if err == nil {

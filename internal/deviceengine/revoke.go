@@ -91,7 +91,14 @@ func (a *account) applyRevocationStatus(status *korvelv1.RevocationStatus) {
 		a.revocations = map[ID]*korvelv1.RevocationStatus{}
 	}
 	known := a.revocations[ID(status.DeviceKey)]
-	if !known.GetDone() && (status.Acknowledged || !known.GetAcknowledged()) && (status.Sealed || !known.GetSealed()) {
+	isNewer := !known.GetDone() && (status.Acknowledged || !known.GetAcknowledged()) && (status.Sealed || !known.GetSealed())
+	if status.ReopenedIncarnation != known.GetReopenedIncarnation() {
+		isNewer = status.ReopenedIncarnation > known.GetReopenedIncarnation()
+		if isNewer && !status.Done {
+			a.doneCount = min(a.doneCount, status.RevocationCount-1)
+		}
+	}
+	if isNewer {
 		a.revocations[ID(status.DeviceKey)] = status
 	}
 }
@@ -119,6 +126,11 @@ func (d *Device) readRevocation(ctx context.Context, id ID, listsPending bool) (
 func (d *Device) WatchRevocation(ctx context.Context, id ID, report func(*korvelv1.RevocationStatus)) (*korvelv1.RevocationStatus, error) {
 	// The service does not push a revocation that is done, so an unknown status is read at once.
 	a, pollTimer := d.account, time.NewTimer(0)
+	if a.getRevocationStatus(id).GetDone() { // A restore may have reopened it.
+		if err := d.pollRevocation(ctx, id); err != nil {
+			return nil, err
+		}
+	}
 	var reported *korvelv1.RevocationStatus
 	for isOvertaken := false; ; {
 		changed := a.changed.getChannel()

@@ -71,7 +71,7 @@ func (d *Device) sendMessage(ctx context.Context, id GroupID, plaintext []byte, 
 // isOutdatedMessage reports a refusal after which the log has no copy of the request and never will.
 func isOutdatedMessage(err error) bool {
 	return hasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_DUPLICATE_GENERATION, korvelv1.Error_EXPIRED,
-		korvelv1.Error_NOT_MEMBER, korvelv1.Error_GROUP_SEALED)
+		korvelv1.Error_NOT_MEMBER, korvelv1.Error_GROUP_SEALED, korvelv1.Error_REBUILD_REQUIRED)
 }
 
 func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, error) {
@@ -87,6 +87,11 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 		}
 		epoch := m.group.getView().epoch
 		position, err := m.attemptSend(ctx)
+		if hasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
+			if _, err := m.group.ensureRebuilt(ctx); err != nil {
+				return Position{}, err
+			}
+		}
 		if !isOutdatedMessage(err) && !isAnyError(err, errNotActive, errStateChanged) {
 			return position, err
 		}

@@ -63,6 +63,8 @@ type transaction struct {
 	groupState
 	events     []Event
 	operations []*virtualclient.Operation
+	// restore is set if the transaction has applied a RESTORE record.
+	restore *korvelv1.Restore
 }
 
 // update runs change on a copy of the state. What change did is kept even if it returns an error.
@@ -78,6 +80,9 @@ func (g *group) update(change func(*transaction) error) error {
 	}
 	t := &transaction{group: g, progress: previous, groupState: g.state}
 	err := change(t)
+	if isLaterIncarnation(t.sequence, previous.sequence) {
+		t.enterIncarnation(previous)
+	}
 	if t.progress == previous && t.mls == g.state.mls && len(t.sentMessages) == len(g.state.sentMessages) {
 		g.state = t.groupState
 		return err
@@ -199,7 +204,9 @@ func isTransient(err error) bool {
 // applyRecord applies the record after the cursor. isAccountCurrent reports that the account was
 // synced after the record was written.
 func (t *transaction) applyRecord(record *korvelv1.Record, isAccountCurrent bool) (err error) {
-	switch {
+	switch restore := parseRestore(record); {
+	case restore != nil:
+		t.applyRestore(record, restore)
 	case record.Epoch > t.epoch:
 		// A commit was in an expired part of the log.
 		t.dropState(statusLost, 0)

@@ -30,7 +30,15 @@ func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
 			return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "the creation of group %x was delayed beyond the retention period", id)
 		}
 		group = newGroupState(id)
-		group.FirstSequence = 1
+		// A lost group may have had this ID, and its sequences are never used again.
+		group.head = korvelv1.ComputeIncarnationStart(t.loadCounters().Incarnation)
+		group.FirstSequence = group.head + 1
+	}
+	if group.Rebuild != nil {
+		if err := group.excludeRemovedUsers(commit); err != nil {
+			t.reportClosedAttempt(id, record.Epoch, BuildIntentID(commit), ListJoiningUsers(commit.Changes))
+			return err
+		}
 	}
 	t.result.Sequence = t.appendHandshake(group, record, commit.LeafReferences)
 	record.Body = t.insertLeaves(record.Body, commit.LeafReferences, commit.Tree)

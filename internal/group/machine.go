@@ -67,6 +67,9 @@ type Effects struct {
 	OutboxID uint64
 	// HasMore means that an Expire or an AcknowledgeReports reached its work limit.
 	HasMore bool
+	// NeedsLedger means that the reply must wait for ledger.WaitForReplication.
+	NeedsLedger bool
+	Restore     *servicepb.RestoreResult
 }
 
 // EncodeCommand returns the log entry of command.
@@ -123,6 +126,10 @@ func (t *transaction) applyCommand(command *grouppb.Command) error {
 		t.applySeal(body.Seal)
 	case *grouppb.Command_DepositEscrow:
 		t.applyDepositEscrow(id, body.DepositEscrow)
+	case *grouppb.Command_Restore:
+		t.applyRestoreStep(body.Restore)
+	case *grouppb.Command_FinishRebuild:
+		return t.applyFinishRebuild(id, body.FinishRebuild)
 	case *grouppb.Command_Resolve:
 		t.applyResolve(body.Resolve)
 	case *grouppb.Command_AcknowledgeReports:

@@ -57,6 +57,9 @@ func (t *transaction) applyMessage(command []byte) (err error) {
 	if group == nil {
 		return NewNotMemberError(id, string(message.user))
 	}
+	if korvelv1.GetIncarnation(cursor) < korvelv1.GetIncarnation(group.head) {
+		return ErrCursorTooOld
+	}
 	if cursor <= group.head {
 		if group.head-cursor > duplicateWindow || cursor+1 < group.FirstSequence {
 			group.reserveFingerprints(group.head - cursor)
@@ -153,10 +156,14 @@ func (v *View) AdvanceMessageCursor(command []byte) (copySequence uint64, advanc
 	if group == nil || v.GetMember(id, string(message.user)) == nil {
 		return 0, nil, NewNotMemberError(id, string(message.user))
 	}
+	isRestored := korvelv1.GetIncarnation(cursor) < korvelv1.GetIncarnation(group.head)
 	// No message of an epoch precedes the start of that epoch.
 	cursor = max(cursor, v.getEpochRow(id, message.epoch).GetSequence())
 	if copySequence, err = v.findCopy(id, cursor+1, group.head, message); copySequence != 0 || err != nil {
 		return copySequence, nil, err
+	}
+	if isRestored { // The message's epoch may be a lost one whose number is in use again.
+		return 0, nil, korvelv1.Errorf(korvelv1.Error_WRONG_EPOCH, "the group was restored after the message was encrypted")
 	}
 	if first := v.findRetainedSequence(id, cursor+1, group.FirstSequence); cursor+1 < first {
 		return 0, nil, korvelv1.Errorf(korvelv1.Error_EXPIRED, "after_sequence %d precedes the oldest retained record, %d", cursor, first)

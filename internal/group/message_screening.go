@@ -13,6 +13,8 @@ func (g *groupState) getFirstOpenEpoch() uint64 {
 // checkMessageEpoch enforces I4 and P8 for an epoch that has started. A refused epoch is never accepted later.
 func (g *groupState) checkMessageEpoch(epoch uint64) error {
 	switch {
+	case g.Rebuild != nil:
+		return newRebuildError(g.Rebuild)
 	case IsSealed(&g.Group):
 		return korvelv1.Errorf(korvelv1.Error_GROUP_SEALED, "the group accepts no message until a commit ends epoch %d", g.Epoch)
 	case epoch < g.getFirstOpenEpoch():

@@ -32,6 +32,7 @@ func (t *transaction) queueReports(reports ...*servicepb.MembershipReport) {
 	counters.LastOutboxId++
 	t.saveRow(buildCountersKey(), counters)
 	t.saveRow(buildOutboxKey(counters.LastOutboxId), &servicepb.MembershipReports{Reports: reports})
+	t.recordRemovals(reports)
 	t.result.OutboxID, t.result.Reports = counters.LastOutboxId, reports
 }
 

@@ -82,6 +82,9 @@ func (v *View) appendRecords(response *korvelv1.FetchResponse, id ID, first, las
 	remainingBytes, firstRetained := limit.maxBytes, last+1
 	v.scanRecords(id, first, last, func(sequence uint64, encoded []byte) bool {
 		firstRetained = min(firstRetained, sequence)
+		if sequence != firstRetained+uint64(len(response.Records)) {
+			return false // A RESTORE record starts a reply of its own.
+		}
 		isOptional := len(response.Records) >= limit.minCount
 		if isOptional && len(encoded) > remainingBytes {
 			return false

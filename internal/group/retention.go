@@ -62,7 +62,7 @@ func (t *transaction) applyExpire(command *grouppb.Expire) {
 // trimGroup deletes about budget bytes of the records dated before cutoff, queues the next visit
 // and returns the bytes that it used.
 func (t *transaction) trimGroup(group *groupState, cutoff, visitInterval uint32, budget int) (usedBytes int) {
-	var startedEpochs []uint64
+	var expired, startedEpochs []uint64
 	end, nextClock := group.FirstSequence, uint32(0)
 	t.scanRecords(group.id, group.FirstSequence, group.head, func(sequence uint64, encoded []byte) bool {
 		record := t.parseRecord(encoded)
@@ -72,12 +72,14 @@ func (t *transaction) trimGroup(group *groupState, cutoff, visitInterval uint32,
 		if record.kind == korvelv1.Record_COMMIT {
 			startedEpochs = append(startedEpochs, record.epoch+1)
 		}
+		expired = append(expired, sequence)
 		end, usedBytes = sequence+1, usedBytes+max(len(encoded), recordVisitBytes)
 		return true
 	})
-	for ; group.FirstSequence < end; group.FirstSequence++ {
-		t.store.Delete(recordTable.buildNumberKey(group.id, group.FirstSequence))
+	for _, sequence := range expired {
+		t.store.Delete(recordTable.buildNumberKey(group.id, sequence))
 	}
+	group.FirstSequence = end
 	if usedBytes > 0 { // The archived records are older still.
 		t.store.DeleteSized(archiveTable.buildPrefix(group.id), usedBytes)
 	}

@@ -53,7 +53,7 @@ type guard struct {
 
 	mutex sync.Mutex
 	// refusal is set while this replica leads a fenced shard.
-	refusal error
+	refusal string
 	held    []shard.Request
 }
 
@@ -128,7 +128,7 @@ func (g *guard) HandleRequest(request shard.Request) {
 func (g *guard) handleWhileClosed(request shard.Request) {
 	g.mutex.Lock()
 	refusal, hasChanged := g.refusal, g.getServingContext() != nil || request.Context.Err() != nil
-	isHeld := refusal == nil && !hasChanged && len(g.held) < maxHeldRequests
+	isHeld := refusal == "" && !hasChanged && len(g.held) < maxHeldRequests
 	if isHeld {
 		g.held = append(g.held, request)
 	}
@@ -137,19 +137,26 @@ func (g *guard) handleWhileClosed(request shard.Request) {
 	case isHeld:
 	case hasChanged:
 		g.HandleRequest(request)
-	case refusal == nil:
+	case refusal == "":
 		request.Reply(nil, shard.ErrOverloaded)
 	case request.Method == Control.Method:
 		Control.ServeInGoroutine(request, g.executeCommand)
 	case request.Method == servicepb.MethodRestore:
 		g.Service.HandleRequest(request)
 	default:
-		request.Reply(nil, refusal)
+		request.Reply(nil, fmt.Errorf("%w: shard %s is %s", shard.ErrNotApplied, g.replica.ShardID(), refusal))
 	}
 }
 
-// releaseRequests sets refusal, which may be nil, and handles the held requests again.
-func (g *guard) releaseRequests(refusal error) {
+// ExplainWait makes the cluster's status report a fenced shard as unhealthy.
+func (g *guard) ExplainWait() string {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.refusal
+}
+
+// releaseRequests sets refusal, which may be empty, and handles the held requests again.
+func (g *guard) releaseRequests(refusal string) {
 	g.mutex.Lock()
 	held := g.held
 	g.held, g.refusal = nil, refusal
@@ -170,17 +177,15 @@ func (g *guard) RunLeader(ctx context.Context) {
 		default:
 			g.verifyAndServe(ctx, status.State)
 		}
-		g.releaseRequests(nil)
+		g.releaseRequests("")
 	}
-	g.releaseRequests(nil)
+	g.releaseRequests("")
 }
 
 // refuseRequests returns when the fence may have been lifted.
 func (g *guard) refuseRequests(ctx context.Context, cause string) {
-	refusal := fmt.Errorf("%w: shard %s is fenced (%s) until the operator runs korvel backup resume",
-		shard.ErrNotApplied, g.replica.ShardID(), cause)
 	g.logger.Error("the shard is fenced until korvel backup resume has run", "cause", cause)
-	g.releaseRequests(refusal)
+	g.releaseRequests(fmt.Sprintf("fenced (%s) until the operator runs korvel backup resume", cause))
 	g.waitForFence(ctx, false)
 }
 
@@ -215,7 +220,7 @@ func (g *guard) verifyAndServe(ctx context.Context, state *ledgerpb.State) {
 	tasks.Go(func() { g.Service.RunLeader(ctx) })
 	tasks.Go(current.runTicks)
 	tasks.Go(current.runSenders)
-	g.releaseRequests(nil)
+	g.releaseRequests("")
 	g.waitForFence(ctx, true)
 	cancel()
 	tasks.Wait()

@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"sync"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,6 +21,9 @@ import (
 // headIndex is the index under which a shard's Head is stored. Entries start at 1.
 const headIndex = 0
 
+// databaseName is the subdirectory that holds a Store, which can therefore share the directory of a backup.
+const databaseName = "ledger"
+
 // Store is a directory with copies of ledgers: a node's own, or the one beside a backup.
 type Store struct {
 	nodeID shard.NodeID
@@ -27,6 +33,9 @@ type Store struct {
 	// shardMutexes maps a shard ID to the *sync.Mutex that orders its appends.
 	shardMutexes sync.Map
 }
+
+// ErrDamaged means that a file of a Store is corrupt or missing.
+var ErrDamaged = errors.New("the ledger is damaged")
 
 var errStoreClosed = fmt.Errorf("%w: the ledger directory is closed", shard.ErrNotApplied)
 
@@ -47,15 +56,29 @@ func OpenStore(directory string, nodeID shard.NodeID) (*Store, error) {
 func OpenStoreForReading(directory string) (*Store, error) { return openStore(directory, 0, true) }
 
 func openStore(directory string, nodeID shard.NodeID, isReadOnly bool) (*Store, error) {
-	db, err := pebble.Open(directory, &pebble.Options{
+	db, err := pebble.Open(filepath.Join(directory, databaseName), &pebble.Options{
 		ReadOnly: isReadOnly, FormatMajorVersion: pebble.FormatValueSeparation, Logger: quietLogger{pebble.DefaultLogger},
 		// The read that finds the damage returns an error. Pebble's default also ends the process.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	})
-	if err != nil {
-		return nil, fmt.Errorf("open the ledger directory %s: %w", directory, err)
+	if err == nil {
+		if err = db.CheckLevels(nil); err != nil { // It reads every block.
+			err = errors.Join(err, db.Close())
+		}
 	}
-	return &Store{nodeID: nodeID, db: db}, nil
+	var systemError syscall.Errno
+	switch {
+	case err == nil:
+		return &Store{nodeID: nodeID, db: db}, nil
+	case isReadOnly || errors.As(err, &systemError) && systemError != syscall.ENOENT:
+		return nil, fmt.Errorf("open the ledgers in %s: %w", directory, err)
+	}
+	return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, directory, err)
+}
+
+// QuarantineStore renames the files of the closed store in directory.
+func QuarantineStore(directory string) error {
+	return os.Rename(filepath.Join(directory, databaseName), filepath.Join(directory, fmt.Sprintf("quarantine-%d", time.Now().UnixNano())))
 }
 
 // Close waits for the calls in progress. Later ones fail.

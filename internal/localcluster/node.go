@@ -15,6 +15,8 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
+const runtimeDirectoryName = "run"
+
 // Node is one node of a Cluster, whether or not its process is running. It is safe for concurrent use.
 type Node struct {
 	ID                                                        shard.NodeID
@@ -91,7 +93,7 @@ func (n *Node) exportSecrets() error {
 func (n *Node) buildConfig() (*node.Config, error) {
 	c := n.cluster
 	config := &node.Config{
-		NodeID: n.ID, GatewayOnly: n.gatewayOnly, DataDirectory: n.DataDirectory, RuntimeDirectory: "run",
+		NodeID: n.ID, GatewayOnly: n.gatewayOnly, DataDirectory: n.DataDirectory, RuntimeDirectory: runtimeDirectoryName,
 		Zone: n.Zone, Listen: n.listen,
 		SignIn: node.SignInConfig{
 			IssuerURL: c.IssuerURL(), ClientID: signin.DevelopmentClientID,

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -30,6 +31,7 @@ type Config struct {
 	GatewayOnly      bool         `toml:"gateway_only,omitempty"`
 	DataDirectory    string       `toml:"data_directory,omitempty"`
 	RuntimeDirectory string       `toml:"runtime_directory,omitempty"`
+	LedgerDirectory  string       `toml:"ledger_directory,omitempty"`
 	SecretsDirectory string       `toml:"secrets_directory,omitempty"`
 	LogLevel         slog.Level   `toml:"log_level,omitempty"`
 
@@ -40,6 +42,11 @@ type Config struct {
 	Limits  gateway.Limits `toml:"limits,omitempty"`
 	Storage StorageConfig  `toml:"storage,omitempty"`
 	Cluster ClusterConfig  `toml:"cluster"`
+}
+
+// GetLedgerDirectory returns LedgerDirectory or its default, which is beside the data directory.
+func (c *Config) GetLedgerDirectory() string {
+	return cmp.Or(c.LedgerDirectory, filepath.Clean(c.DataDirectory)+"-ledger")
 }
 
 // ListenConfig holds HOST:PORT addresses. Only Client and Peer are required.
@@ -138,7 +145,8 @@ func LoadConfig(path string) (*Config, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	config.SecretsDirectory = filepath.Clean(config.SecretsDirectory)
-	for _, field := range []*string{&config.DataDirectory, &config.RuntimeDirectory, &config.SecretsDirectory, &config.TLS.CertificateFile, &config.TLS.KeyFile} {
+	for _, field := range []*string{&config.DataDirectory, &config.RuntimeDirectory, &config.LedgerDirectory, &config.SecretsDirectory,
+		&config.TLS.CertificateFile, &config.TLS.KeyFile} {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}

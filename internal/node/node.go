@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"syscall"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/gateway"
 	"korvel.example/korvel/internal/group/groupservice"
+	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/rafthost"
@@ -72,16 +74,43 @@ func Run(ctx context.Context, config *Config) (err error) {
 		return fmt.Errorf("listen.client: %w", err)
 	}
 	defer listener.Close()
+	var ledgers *ledger.Store
+	if !config.GatewayOnly {
+		if ledgers, err = n.openLedgers(); err != nil {
+			return fmt.Errorf("ledger_directory: %w", err)
+		}
+		defer ledgers.Close()
+	}
 	if n.member, err = cluster.Start(n.buildClusterConfig()); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.shutDown()) }()
+	if ledgers != nil {
+		ledgers.Serve(n.member.Router())
+	}
 	if err := n.startServers(listener); err != nil {
 		return err
 	}
 	go tuneGarbageCollector(ctx)
 	n.logger.Info("node started", "node_id", config.NodeID, "client_address", config.Listen.Client, "peer_address", config.Listen.Peer)
 	return n.waitForExit(ctx, reloads)
+}
+
+// openLedgers replaces a damaged store by an empty one, which the shards' leaders then fill.
+func (n *node) openLedgers() (*ledger.Store, error) {
+	directory := n.config.GetLedgerDirectory()
+	if relative, err := filepath.Rel(n.config.DataDirectory, directory); err == nil && filepath.IsLocal(relative) {
+		return nil, fmt.Errorf("%s is inside data_directory, where a restore would roll it back", directory)
+	}
+	store, err := ledger.OpenStore(directory, n.config.NodeID)
+	if !errors.Is(err, ledger.ErrDamaged) {
+		return store, err
+	}
+	n.logger.Error("quarantining a corrupt ledger", "error", err)
+	if err := ledger.QuarantineStore(directory); err != nil {
+		return nil, err
+	}
+	return ledger.OpenStore(directory, n.config.NodeID)
 }
 
 func (n *node) waitForExit(ctx context.Context, reloads <-chan os.Signal) error {
@@ -170,8 +199,8 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 	}
 	newAccountService, newGroupService := n.buildFactories(accounts, groups, publisher)
 	return map[shard.Kind]shard.ServiceFactory{
-		shard.KindAccount: publisher.WrapFactory(newAccountService),
-		shard.KindGroup:   publisher.WrapFactory(newGroupService),
+		shard.KindAccount: ledger.WrapFactory(publisher.WrapFactory(newAccountService), n.logger),
+		shard.KindGroup:   ledger.WrapFactory(publisher.WrapFactory(newGroupService), n.logger),
 	}
 }
 

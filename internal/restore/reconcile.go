@@ -15,7 +15,7 @@ func (r *resumption) newStep(kind servicepb.RestoreStep_Kind) *servicepb.Restore
 }
 
 func (r *resumption) executeStep(ctx context.Context, id shard.ID, step *servicepb.RestoreStep) (*servicepb.RestoreResult, error) {
-	return retryCall(ctx, func() (*servicepb.RestoreResult, error) { return servicepb.Restore.Call(ctx, r.Router, id, step) })
+	return retryCall(ctx, func() (*servicepb.RestoreResult, error) { return servicepb.Restore.Call(ctx, r.router, id, step) })
 }
 
 // repeatStep executes step until it returns no cursor, and passes each result to handle.

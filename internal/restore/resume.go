@@ -4,6 +4,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,19 +51,19 @@ var ErrUnverifiedLedger = errors.New("the ledger may be incomplete")
 
 // Options configures Resume.
 type Options struct {
-	Router shard.Router
-	// Sources are the nodes and directories that may have copies of the ledgers.
+	// Sources have copies of the ledgers besides those of the running nodes.
 	Sources []ledger.Source
 	Policy  LedgerPolicy
 	// IncludesAllShards treats every shard as rolled back, fenced or not.
 	IncludesAllShards bool
-	// Progress receives a line for each step.
+	// Progress, if set, receives a line for each step.
 	Progress io.Writer
 }
 
 // resumption is one run of Resume.
 type resumption struct {
 	Options
+	router      shard.Router
 	layout      shard.Layout
 	incarnation uint64
 
@@ -79,10 +80,14 @@ type rolledBackShard struct {
 
 // Resume replays the ledgers of the fenced shards, reconciles accounts and groups, and lifts the fences.
 // Every shard needs a leader. It returns the new incarnation, or zero if no shard is fenced.
-func Resume(ctx context.Context, options Options) (incarnation uint64, err error) {
-	r := &resumption{Options: options, layout: options.Router.Layout(), rolledBack: map[shard.ID]*rolledBackShard{}}
-	if err := r.findRolledBackShards(ctx); err != nil || len(r.rolledBack) == 0 {
+func Resume(ctx context.Context, cluster Cluster, options Options) (incarnation uint64, err error) {
+	options.Sources, options.Progress = append(listNodeSources(cluster), options.Sources...), cmp.Or(options.Progress, io.Discard)
+	r := &resumption{Options: options, router: cluster.Router(), layout: cluster.Router().Layout(), rolledBack: map[shard.ID]*rolledBackShard{}}
+	if err := r.findRolledBackShards(ctx); err != nil {
 		return 0, err
+	} else if len(r.rolledBack) == 0 {
+		r.printProgress("No shard is fenced")
+		return 0, nil
 	}
 	for _, step := range []func(context.Context) error{
 		r.beginIncarnation, r.replayLedgers, r.repeatIndexedRemovals, r.restoreGroups, r.rebuildIndexes, r.restoreAccounts, r.liftFences,
@@ -132,7 +137,7 @@ func retryCall[T any](ctx context.Context, call func() (T, error)) (T, error) {
 }
 
 func (r *resumption) controlLedger(ctx context.Context, id shard.ID, command *ledgerpb.Command) (*ledgerpb.Status, error) {
-	return retryCall(ctx, func() (*ledgerpb.Status, error) { return ledger.Control.Call(ctx, r.Router, id, command) })
+	return retryCall(ctx, func() (*ledgerpb.Status, error) { return ledger.Control.Call(ctx, r.router, id, command) })
 }
 
 func (r *resumption) findRolledBackShards(ctx context.Context) error {

@@ -10,6 +10,7 @@ import (
 
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 )
@@ -213,6 +214,10 @@ func (l *leaseTable) advanceConfirmedCursor(ctx context.Context) (isCurrent bool
 		servicepb.RequestLeaseRenewal(l.router, node, l.replica.ShardID())
 	}
 	if enforced > state.ConfirmedCursor {
+		// P9: a revocation is acknowledged only once no restore can reverse it.
+		if err := ledger.WaitForReplication(ctx, l.replica); err != nil {
+			return false, err
+		}
 		_, err = l.proposeCommand(ctx, &accountpb.Command{Body: &accountpb.Command_ConfirmLeases{ConfirmLeases: &accountpb.ConfirmLeases{Cursor: enforced}}})
 	}
 	return err == nil && max(enforced, state.ConfirmedCursor) == state.LeaseCursor, err

@@ -137,7 +137,7 @@ func (w *revocationWorker) findDueEviction(state *accountpb.Account) (dueCount u
 	for _, status := range state.Revocations {
 		evictionTime, found := w.evictionTimes[status.RevocationCount]
 		if !found {
-			evictionTime = now.Add(w.config.EvictionDelay - max(0, now.Sub(time.UnixMilli(status.ReportedUnixMs))))
+			evictionTime = now.Add(w.config.EvictionDelay - max(0, now.Sub(time.UnixMilli(max(status.ReportedUnixMs, state.ReopenedUnixMs)))))
 			w.evictionTimes[status.RevocationCount] = evictionTime
 		}
 		if status.PendingCount == 0 {

@@ -13,6 +13,7 @@ import (
 
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/signin"
@@ -173,6 +174,8 @@ func (s *service) HandleRequest(request shard.Request) {
 		servicepb.Expedite.ServeInGoroutine(request, s.expediteRefreshes)
 	case servicepb.MethodReportMemberships:
 		s.serveReports(request)
+	case servicepb.MethodRestore:
+		servicepb.Restore.ServeInGoroutine(request, s.executeRestoreStep)
 	case FindUsers.Method:
 		FindUsers.ServeInGoroutine(request, newSnapshotHandler(s, findUsers))
 	case GetAccount.Method:
@@ -192,7 +195,13 @@ func (s *service) proposeCommand(ctx context.Context, command *accountpb.Command
 	if err != nil {
 		return nil, err
 	}
-	return unwrapResult(s.replica.Propose(ctx, encoded))
+	result, err := unwrapResult(s.replica.Propose(ctx, encoded))
+	if err == nil && result.NeedsLedger {
+		if err := ledger.WaitForReplication(ctx, s.replica); err != nil {
+			return nil, err
+		}
+	}
+	return result, err
 }
 
 // proposeCommandAsync is the callback form of proposeCommand. callback must not block.

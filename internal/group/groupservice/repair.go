@@ -15,6 +15,9 @@ func (c *call) leaseRepair(request *korvelv1.LeaseRepairRequest) (*korvelv1.Leas
 	response := &korvelv1.LeaseRepairResponse{}
 	if request.Release {
 		coordinator.repairLease.Release(c.caller.DeviceKey)
+		if request.RebuiltSequence != 0 {
+			return response, c.finishRebuild(request.RebuiltSequence)
+		}
 		return response, nil
 	}
 	return response, c.readSnapshot(func(view *group.View) error {
@@ -23,8 +26,13 @@ func (c *call) leaseRepair(request *korvelv1.LeaseRepairRequest) (*korvelv1.Leas
 			return err
 		}
 		response.LatestJoinSequence = member.Joins[len(member.Joins)-1].Sequence
-		response.Granted = response.LatestJoinSequence <= request.AfterSequence &&
-			coordinator.repairLease.Acquire(c.caller.User, c.caller.DeviceKey, int(view.GetGroup(c.id).GetMemberCount()), time.Now())
+		row, isNeeded := view.GetGroup(c.id), response.LatestJoinSequence <= request.AfterSequence
+		if request.OnlyForRebuild {
+			response.RestoreSequence, response.RemovedUsers = row.GetRebuild().GetRestoreSequence(), row.GetRebuild().GetRemovedUsers()
+			isNeeded = response.RestoreSequence != 0
+		}
+		response.Granted = isNeeded &&
+			coordinator.repairLease.Acquire(c.caller.User, c.caller.DeviceKey, int(row.GetMemberCount()), time.Now())
 		return nil
 	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -121,6 +122,8 @@ func (s *service) HandleRequest(request shard.Request) {
 		servicepb.ResolveJoins.ServeInGoroutine(request, s.resolveJoins)
 	case servicepb.MethodSeal:
 		servicepb.Seal.ServeInGoroutine(request, s.sealGroups)
+	case servicepb.MethodRestore:
+		servicepb.Restore.ServeInGoroutine(request, s.executeRestoreStep)
 	case servicepb.MethodEvict:
 		servicepb.Evict.ServeInGoroutine(request, s.evictUser)
 	default:
@@ -263,7 +266,11 @@ func (s *service) proposeCommand(ctx context.Context, command *grouppb.Command) 
 	if err != nil {
 		return &group.Result{}, err
 	}
-	return unwrapResult(s.replica.Propose(ctx, encoded))
+	result, err := unwrapResult(s.replica.Propose(ctx, encoded))
+	if err == nil && result.NeedsLedger {
+		err = ledger.WaitForReplication(ctx, s.replica)
+	}
+	return result, err
 }
 
 // proposeUntilDone repeats a command whose work is bounded until it has no more.

@@ -46,6 +46,13 @@ func (r *replica) forceSoleVoter(record replicaRecord, entries []*raftpb.Entry) 
 	if err := r.executeBatch(&applyBatch{entries: entries}); err != nil {
 		return appliedState{}, err
 	}
+	if r.id.Kind() != shard.KindPlacement {
+		// The other replicas get the mark with their snapshots.
+		shard.MarkRolledBack(r.applier.store, shard.CauseUnsafeRecovery)
+		if err := r.executeBatch(&applyBatch{}); err != nil {
+			return appliedState{}, err
+		}
+	}
 	membership := Membership{Version: current.Membership.Version + recoveryIncrement, Voters: []ReplicaID{record.ID}}
 	state := appliedState{ReplicaID: record.ID, Applied: EntryID{record.Term, current.Applied.Index + 1}, Membership: membership}
 	return state, r.host.storage.persistAppliedStates(map[shard.ID]appliedState{r.id: state})

@@ -197,5 +197,8 @@ func (r *replica) explainWait() string {
 	case !hasAllSegments || !r.host.scrub.isInitialPassDone.Load():
 		return "verifying the data files after a start"
 	}
+	if service, canWait := r.service.(interface{ ExplainWait() string }); canWait {
+		return service.ExplainWait()
+	}
 	return ""
 }

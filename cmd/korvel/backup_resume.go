@@ -1,0 +1,102 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvel.example/korvel/internal/cluster"
+	"korvel.example/korvel/internal/ledger"
+	"korvel.example/korvel/internal/restore"
+	"korvel.example/korvel/internal/shard"
+)
+
+const ledgerCopyInterval = 250 * time.Millisecond
+
+const unverifiedLedgerAdvice = `No shard was opened. Start the nodes that have the ledgers, or pass their ledger directories with --ledger.
+If they are lost, choose one:
+  --trust-ledger        you know that no revocation is newer than the newest copy
+  --revoke-all-devices  every user of those shards signs in and recovers their account`
+
+func (o *membershipOptions) newBackupResumeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "resume", Short: "Return rolled-back shards to service", Args: cobra.NoArgs,
+		Long: "Return shards to service after a restore, an unsafe recovery, or data directories copied back by hand. " +
+			"It repeats the lost revocations and removals from the ledgers. After a failure, run it again.",
+	}
+	flags := command.Flags()
+	directories := flags.StringArray("ledger", nil, "also read the ledgers in `directory`, of a backup or of a stopped node")
+	isTrusted := flags.Bool("trust-ledger", false, "treat the newest copy of each ledger as complete")
+	revokesAll := flags.Bool("revoke-all-devices", false, "revoke all devices of each shard whose ledger may be incomplete")
+	includesAll := flags.Bool("all-shards", false, "treat every shard as rolled back, even if none is fenced")
+	command.MarkFlagsMutuallyExclusive("trust-ledger", "revoke-all-devices")
+	command.RunE = func(*cobra.Command, []string) error {
+		options := restore.Options{IncludesAllShards: *includesAll, Progress: command.OutOrStdout()}
+		if *isTrusted {
+			options.Policy = restore.TrustNewestCopy
+		} else if *revokesAll {
+			options.Policy = restore.RevokeAllDevices
+		}
+		for _, directory := range *directories {
+			store, err := ledger.OpenStoreForReading(directory)
+			if err != nil {
+				return err
+			}
+			defer store.Close()
+			options.Sources = append(options.Sources, store)
+		}
+		return o.runWithClient(command.Context(), func(client *cluster.Node) error {
+			_, err := restore.Resume(command.Context(), client, options)
+			if errors.Is(err, restore.ErrUnverifiedLedger) {
+				return fmt.Errorf("%w\n%s", err, unverifiedLedgerAdvice)
+			}
+			return err
+		})
+	}
+	return command
+}
+
+func (o *membershipOptions) newBackupLedgerCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "ledger DIRECTORY", Short: "Copy the ledgers of revocations and removals to a directory", Args: cobra.ExactArgs(1),
+	}
+	follows := command.Flags().Bool("follow", false, "keep copying new entries until interrupted")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		store, err := ledger.OpenStore(arguments[0], 0)
+		if err != nil {
+			return err
+		}
+		ctx := command.Context()
+		err = o.runWithClient(ctx, func(client *cluster.Node) error {
+			if *follows {
+				followLedgers(ctx, command.ErrOrStderr(), client, store)
+				return nil
+			}
+			if err := restore.CopyLedgers(ctx, client, store); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "The ledgers in %s are current.\n", arguments[0])
+			return nil
+		})
+		return errors.Join(err, store.Close())
+	}
+	return command
+}
+
+// followLedgers prints a line whenever the copy becomes current or stops being so.
+func followLedgers(ctx context.Context, output io.Writer, client *cluster.Node, store *ledger.Store) {
+	for wasCurrent, isFirst := false, true; isFirst || shard.SleepContext(ctx, ledgerCopyInterval); isFirst = false {
+		err := restore.CopyLedgers(ctx, client, store)
+		now := time.Now().Format(time.RFC3339)
+		if err == nil && !wasCurrent {
+			fmt.Fprintf(output, "%s the copy is current\n", now)
+		} else if err != nil && (wasCurrent || isFirst) && ctx.Err() == nil {
+			fmt.Fprintf(output, "%s the copy is not current: %v\n", now, err)
+		}
+		wasCurrent = err == nil
+	}
+}

@@ -1,0 +1,88 @@
+package account
+
+import (
+	"bytes"
+	"slices"
+
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/ledger"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// The ledger holds every command that changes an account's devices or inner group, so a restore
+// reverses no revocation and strands no device (P9). See journal/restore.md.
+
+// selectLedgerCommand returns the part of command that belongs in the ledger, or nil.
+func selectLedgerCommand(command *accountpb.Command) *accountpb.Command {
+	reduced := &accountpb.Command{FormatVersion: command.FormatVersion, UnixMs: command.UnixMs, Caller: command.Caller}
+	switch body := command.Body.(type) {
+	case *accountpb.Command_Enrol, *accountpb.Command_RequestLink, *accountpb.Command_Revoke, *accountpb.Command_Deactivate:
+		return command
+	case *accountpb.Command_InnerCommit:
+		// A Welcome is large, and its device reads it within seconds.
+		transition := body.InnerCommit.CloneVT()
+		transition.Link = &korvelv1.GetLinkResponse{}
+		reduced.Body = &accountpb.Command_InnerCommit{InnerCommit: transition}
+		return reduced
+	case *accountpb.Command_Upload:
+		// With a last-resort KeyPackage, restored groups can be rebuilt while the user is offline.
+		entries := body.Upload.Entries
+		if index := slices.IndexFunc(entries, func(entry *accountpb.Upload_Entry) bool { return entry.Row.LastResort }); index >= 0 {
+			upload := &accountpb.Upload{Upload: body.Upload.Upload, RevocationCount: body.Upload.RevocationCount, Entries: entries[index : index+1]}
+			reduced.Body = &accountpb.Command_Upload{Upload: upload}
+			return reduced
+		}
+	}
+	return nil
+}
+
+// recordInLedger follows the application of command.
+func (t *transaction) recordInLedger(command *accountpb.Command) {
+	selected := selectLedgerCommand(command)
+	if t.isReplay || selected == nil {
+		return
+	}
+	t.result.NeedsLedger = true // The retry of an applied command waits too.
+	if e := t.editors[command.Caller.GetUser()]; e != nil && e.isModified {
+		e.appendToLedger(selected)
+	}
+}
+
+func (e *editor) appendToLedger(command *accountpb.Command) {
+	outcome := &accountpb.Account{
+		RevocationCount: e.RevocationCount, Deactivated: e.Deactivated, ActiveKeys: e.ActiveKeys, LinkingKeys: e.LinkingKeys,
+	}
+	replay := &accountpb.Command_Replay{Replay: &accountpb.Replay{User: e.user, Command: command, Outcome: outcome}}
+	ledger.Append(e.store, encodeRow(&accountpb.Command{FormatVersion: FormatVersion, UnixMs: e.unixMs, Body: replay}))
+}
+
+// replayEntry repeats a command of the ledger. If the result differs from the recorded one in who has
+// access, no device keeps it.
+func (t *transaction) replayEntry(entry *accountpb.Replay) {
+	if command := entry.Command; command != nil {
+		replay := &transaction{store: t.store, unixMs: command.UnixMs, caller: command.Caller, editors: map[string]*editor{}, isReplay: true}
+		if command.GetRequestLink() != nil {
+			replay.editAccount(entry.User).cancelOtherLinkRequests(entry.Outcome.LinkingKeys)
+		}
+		replay.applyCommand(command)
+	}
+	e := t.editAccount(entry.User)
+	if key := entry.Command.GetInnerCommit().GetAddedKey(); len(key) > 0 {
+		e.deleteRow(tableLink, key)
+	}
+	if entry.Outcome.Deactivated && !e.Deactivated {
+		e.Deactivated, e.isModified = true, true
+	}
+	if e.RevocationCount != entry.Outcome.RevocationCount || !slices.EqualFunc(e.ActiveKeys, entry.Outcome.ActiveKeys, bytes.Equal) {
+		e.revokeUnverifiedDevices()
+	}
+}
+
+// cancelOtherLinkRequests stands in for the expiry of link requests, which the ledger lacks.
+func (e *editor) cancelOtherLinkRequests(keptKeys [][]byte) {
+	for _, key := range e.LinkingKeys {
+		if !containsKey(keptKeys, key) {
+			e.cancelLinkRequest(key)
+		}
+	}
+}

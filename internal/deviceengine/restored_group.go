@@ -1,0 +1,153 @@
+package deviceengine
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/internal/backoff"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// After a restore, a member that had applied a lost commit has deleted the secrets of the restored epoch.
+// It may be offline, and no other party knows which members those are. So before the group accepts a
+// message, one device rebuilds it: it resyncs, which its siblings can follow with no earlier secret, and
+// gives every other member a Welcome. See journal/restore.md.
+const (
+	// restoredCommitWindow spreads the first commits of restored groups in which nobody sends.
+	restoredCommitWindow = 7 * 24 * time.Hour
+	minRebuildPollDelay  = 50 * time.Millisecond
+)
+
+// parseRestore returns nil unless record is a valid RESTORE record.
+func parseRestore(record *korvelv1.Record) *korvelv1.Restore {
+	if record.Kind != korvelv1.Record_RESTORE {
+		return nil
+	}
+	restore := &korvelv1.Restore{}
+	if restore.UnmarshalVT(record.Body) != nil || !isLaterIncarnation(record.Sequence, restore.PreviousSequence) {
+		return nil
+	}
+	return restore
+}
+
+func isLaterIncarnation(sequence, earlierSequence uint64) bool {
+	return korvelv1.GetIncarnation(sequence) > korvelv1.GetIncarnation(earlierSequence)
+}
+
+// getPreviousSequence returns the sequence of the record before record.
+func getPreviousSequence(record *korvelv1.Record) uint64 {
+	if restore := parseRestore(record); restore != nil {
+		return restore.PreviousSequence
+	}
+	return record.Sequence - 1
+}
+
+// getSeenEpoch returns the highest epoch that the device has seen in the history that leads to sequence.
+func (p progress) getSeenEpoch(sequence uint64) uint64 {
+	if isLaterIncarnation(sequence, p.sequence) {
+		return 0
+	}
+	return p.epoch
+}
+
+// applyRestore applies a RESTORE record. The state stays only if it is that of the restored epoch.
+func (t *transaction) applyRestore(record *korvelv1.Record, restore *korvelv1.Restore) {
+	isSameHistory := korvelv1.GetIncarnation(t.sequence) == korvelv1.GetIncarnation(restore.PreviousSequence)
+	if t.sequence > restore.PreviousSequence {
+		t.proposals = nil // The service refuses a commit of a proposal that it has lost.
+	}
+	t.restore = restore
+	t.reportGap(record.Sequence - 1)
+	if !isSameHistory || t.epoch != record.Epoch {
+		t.dropState(statusLost, t.scaleByMembers(repairDelayPerMember))
+		t.epoch, t.lockoutEpoch, t.revocationCount = record.Epoch, record.Epoch, 0
+		return
+	}
+	// With repairTime set, the device commits before it sends, so it uses no key of a sibling's lost message.
+	window := restoredCommitWindow
+	if restore.HasRemovedLeaves || t.repairTime != 0 {
+		window = t.scaleByMembers(proposalDelayPerMember)
+	}
+	t.repairTime = t.computeDueTime(backoff.DrawJitter(window))
+	t.group.updateView(func(view *groupView) { view.hasRemovedLeaves = restore.HasRemovedLeaves })
+}
+
+// enterIncarnation ends every transaction whose cursor has passed a restore, with or without its record.
+func (t *transaction) enterIncarnation(previous progress) {
+	t.group.updateView(func(view *groupView) { view.acceptedCount = 0 })
+	if hasJoined := t.mls != nil && t.mls != t.group.state.mls; t.restore == nil && !hasJoined {
+		if t.status == statusActive {
+			t.dropState(statusLost, 0)
+		}
+		t.epoch, t.lockoutEpoch, t.revocationCount = 0, 0, 0
+	}
+	if previous.status == statusNew {
+		return
+	}
+	start := korvelv1.ComputeIncarnationStart(korvelv1.GetIncarnation(t.sequence))
+	index := slices.IndexFunc(t.events, func(event Event) bool { return event.Sequence >= start })
+	if index < 0 {
+		index = len(t.events)
+	}
+	event := Event{Kind: EventRestored, Group: t.group.id, Sequence: start, LastSequence: t.restore.GetPreviousSequence()}
+	t.events = slices.Insert(t.events, index, event)
+}
+
+// reportLostJoin covers the entry of buildLostMembership, whose sequence starts no incarnation.
+func (t *transaction) reportLostJoin(entry *korvelv1.Membership) {
+	if entry != nil && entry.JoinSequence == 0 && !isLaterIncarnation(entry.Sequence, t.sequence) {
+		t.addEvent(EventRestored, &korvelv1.Record{Sequence: entry.Sequence}, nil)
+	}
+}
+
+// wasRestoredAfter reads the group's head, and reports whether a restore has followed sequence.
+func (g *group) wasRestoredAfter(ctx context.Context, sequence uint64) bool {
+	return g.fetchRecords(ctx, 1) == nil && isLaterIncarnation(g.getView().head, sequence)
+}
+
+// ensureRebuilt returns once the group accepts messages after a restore. wasPending is false if it already did.
+func (g *group) ensureRebuilt(ctx context.Context) (wasPending bool, err error) {
+	if err := g.rebuildMutex.lock(ctx); err != nil {
+		return false, err
+	}
+	defer g.rebuildMutex.unlock()
+	defer g.schedule()
+	for attemptCount := 0; ; attemptCount++ {
+		lease, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{OnlyForRebuild: true})
+		if err == nil && lease.GetRestoreSequence() == 0 {
+			g.updateView(func(view *groupView) { view.hasRemovedLeaves = false })
+			return attemptCount > 0, nil
+		} else if lease.GetGranted() {
+			err = g.rebuildGroup(ctx, lease)
+			if err == nil {
+				continue
+			}
+		}
+		// Another device, whose lease had not expired when this one's began, may have removed the same users.
+		if _, isRace := errors.AsType[*missingLeafError](err); err != nil && (!isRace || !g.getView().isMember()) {
+			return true, err
+		}
+		if err := backoff.Sleep(ctx, minRebuildPollDelay+backoff.ComputeDelay(attemptCount, minRepairPollInterval)); err != nil {
+			return true, err
+		}
+	}
+}
+
+func (g *group) rebuildGroup(ctx context.Context, lease *korvelv1.LeaseRepairResponse) error {
+	err := g.ensureCurrentWithoutRepair(ctx)
+	if err == nil && g.getView().resyncSequence < lease.RestoreSequence {
+		err = g.device.ResyncGroup(ctx, g.id)
+	}
+	if err == nil && len(lease.RemovedUsers) > 0 {
+		_, err = g.submitUntilAccepted(ctx, commitPlan{remove: lease.RemovedUsers}, g.ensureCurrentWithoutRepair)
+	}
+	if err == nil {
+		err = g.replaceUnchangedLeaves(ctx, g.getView().epoch)
+	}
+	if err == nil {
+		_, err = g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{Release: true, RebuiltSequence: lease.RestoreSequence})
+	}
+	return err
+}

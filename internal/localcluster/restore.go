@@ -1,0 +1,90 @@
+package localcluster
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+
+	"korvel.example/korvel/internal/backup"
+	"korvel.example/korvel/internal/cluster"
+	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/restore"
+	"korvel.example/korvel/internal/shard"
+)
+
+// RunAsOperator calls run with the connection that the membership and backup commands use.
+func (c *Cluster) RunAsOperator(ctx context.Context, run func(*cluster.Node) error) error {
+	return node.RunAsOperator(ctx, c.Nodes()[0].ConfigPath, run)
+}
+
+// ResumeShards does what korvel backup resume does.
+func (c *Cluster) ResumeShards(ctx context.Context, options restore.Options) (incarnation uint64, err error) {
+	err = c.RunAsOperator(ctx, func(client *cluster.Node) (err error) {
+		incarnation, err = restore.Resume(ctx, client, options)
+		return err
+	})
+	return incarnation, err
+}
+
+// ListDataNodes returns the nodes that are not gateway-only.
+func (c *Cluster) ListDataNodes() (nodes []*Node) {
+	for _, n := range c.Nodes() {
+		if !n.gatewayOnly {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// RollBackDisks kills all data nodes and starts them on their copies from SaveDisk, as after a reboot.
+// It calls each of edits for each stopped node.
+func (c *Cluster) RollBackDisks(edits ...func(*Node) error) error {
+	eraseRuntimeDirectory := func(n *Node) error { return os.RemoveAll(filepath.Join(n.Directory, runtimeDirectoryName)) }
+	return c.restartDataNodes(append(edits, (*Node).RestoreDisk, eraseRuntimeDirectory)...)
+}
+
+// restartDataNodes finishes each step on all nodes before it starts the next.
+func (c *Cluster) restartDataNodes(edits ...func(*Node) error) error {
+	for _, step := range append(append([]func(*Node) error{(*Node).Kill}, edits...), (*Node).Restart) {
+		for _, n := range c.ListDataNodes() {
+			if err := step(n); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// EraseLedger deletes the ledger directory of a stopped node.
+func (n *Node) EraseLedger() error {
+	config, err := node.LoadConfig(n.ConfigPath)
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(config.GetLedgerDirectory())
+}
+
+// CreateBackup does what korvel backup create does.
+func (c *Cluster) CreateBackup(ctx context.Context, directory string) error {
+	return c.RunAsOperator(ctx, func(client *cluster.Node) error {
+		return client.CreateBackup(ctx, directory, func(shard.ID, int64) {})
+	})
+}
+
+// RestoreBackup kills all data nodes, calls each of edits for each, loads the backup and starts them.
+func (c *Cluster) RestoreBackup(ctx context.Context, directory string, edits ...func(*Node) error) error {
+	source, err := backup.Open(directory)
+	if err != nil {
+		return err
+	}
+	return c.restartDataNodes(append(edits, func(n *Node) error {
+		config, err := node.LoadConfig(n.ConfigPath)
+		if err == nil {
+			_, err = cluster.RestoreNode(ctx, config.BuildClusterConfig(), source, cluster.RestoreOptions{
+				PrepareShard:   func(_ shard.ID, store shard.Store) { shard.MarkRolledBack(store, shard.CauseRestore) },
+				ReportProgress: func(shard.ID, int64) {},
+			})
+		}
+		return err
+	})...)
+}

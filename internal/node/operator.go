@@ -1,0 +1,34 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/internal/cluster"
+	"korvel.example/korvel/internal/pki"
+)
+
+const operatorConnectTimeout = 10 * time.Second
+
+// RunAsOperator calls run with a connection to the cluster of the node whose configuration is at configPath.
+// It authenticates with that node's certificate.
+func RunAsOperator(ctx context.Context, configPath string, run func(*cluster.Node) error) error {
+	config, err := LoadConfig(configPath)
+	if err != nil {
+		return err
+	}
+	identity, err := pki.LoadIdentity(config.SecretsDirectory)
+	if err != nil {
+		return err
+	}
+	seeds := convertMembers(slices.Concat(config.Cluster.SeedMembers, config.Cluster.InitialMembers))
+	ctx, cancel := context.WithTimeout(ctx, operatorConnectTimeout)
+	defer cancel()
+	client, err := cluster.Connect(ctx, pki.NewPeerTLSConfig(func() *pki.Identity { return identity }), seeds)
+	if err != nil {
+		return err
+	}
+	return errors.Join(run(client), client.Close())
+}
