@@ -87,7 +87,7 @@ func (c *connection) recordResponse(response *korvelv1.Response) {
 		// A partitioned node sheds requests too, because those that it admitted never complete.
 	default:
 		// A node answers a subscription without reaching any shard.
-		if response.Body != nil {
+		if response.Body != nil && response.GetSubscribe() == nil {
 			h.firstRefusalTime.Store(0)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,15 +16,9 @@ import (
 )
 
 const (
-	maxRetryDelay      = 5 * time.Second
-	subscribeBatchSize = 1024
+	maxRetryDelay = 5 * time.Second
 	// maxBackgroundBytes bounds the background replies in flight, behind which a refresh would wait.
 	maxBackgroundBytes = 2 << 20
-	// maxMissedRecordBytes bounds the records that one subscription request brings after a change of
-	// node. The first of an online period asks for none, because a revocation may be waiting for the link.
-	maxMissedRecordBytes = 1 << 20
-	// headsTimeout bounds how long a refresh waits to learn the groups' heads after connecting.
-	headsTimeout = 500 * time.Millisecond
 )
 
 // connection is one online period of a Device. All background goroutines belong to it.
@@ -37,7 +30,6 @@ type connection struct {
 	// accountKnown is closed after the first account sync.
 	headsKnown, accountKnown         chan struct{}
 	markHeadsKnown, markAccountKnown func()
-	hasResumed                       atomic.Bool
 	// timeKnown is closed after the first authentication, which sets the device's clock.
 	timeKnown        chan struct{}
 	markTimeKnown    func()
@@ -147,40 +139,7 @@ func (d *Device) resume(c *connection, hello *korvelv1.Hello) {
 	}
 	d.account.requestSync()
 	d.scheduleMaintenance()
-	groups := d.getGroups()
-	timer := time.AfterFunc(headsTimeout, c.markHeadsKnown)
-	defer timer.Stop()
-	d.scheduleGroups()
-	var maxRecordBytes uint32
-	if c.hasResumed.Swap(true) {
-		maxRecordBytes = maxMissedRecordBytes
-	}
-	d.subscribeWithRecords(c.ctx, groups, maxRecordBytes)
-	c.markHeadsKnown()
-}
-
-func (d *Device) subscribe(ctx context.Context, groups []*group) {
-	d.subscribeWithRecords(ctx, groups, 0)
-}
-
-func (d *Device) subscribeWithRecords(ctx context.Context, groups []*group, maxRecordBytes uint32) {
-	var cursors []*korvelv1.GroupCursor
-	for _, g := range groups {
-		if view := g.getView(); view.isMember() {
-			cursors = append(cursors, &korvelv1.GroupCursor{GroupId: g.id[:], Sequence: view.head})
-		}
-	}
-	var calls sync.WaitGroup
-	for batch := range slices.Chunk(cursors, subscribeBatchSize) {
-		request := &korvelv1.Request{Body: &korvelv1.Request_Subscribe{Subscribe: &korvelv1.SubscribeRequest{Groups: batch, MaxRecordBytes: maxRecordBytes}}}
-		calls.Go(func() {
-			d.retry(ctx, func(ctx context.Context) error {
-				_, err := d.call(ctx, request)
-				return err
-			})
-		})
-	}
-	calls.Wait()
+	d.resumeGroups(c)
 }
 
 func (d *Device) handleGroupUpdate(update *korvelv1.GroupUpdate) {

@@ -48,6 +48,10 @@ type Device struct {
 	connection                   atomic.Pointer[connection]
 	maintenanceTask, keyringTask task
 
+	// catchUpCount is positive while fetches are suspended. catchUpMutex serialises requestMissedRecords.
+	catchUpCount atomic.Int32
+	catchUpMutex contextMutex
+
 	groupsMutex sync.RWMutex
 	groups      map[GroupID]*group
 }

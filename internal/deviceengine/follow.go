@@ -26,10 +26,10 @@ func (g *group) followLog(ctx context.Context) (err error) {
 		switch view := g.getView(); {
 		case len(g.getApplicableRecords()) > 0:
 			err = g.applyQueue(ctx)
-		case view.needsRecords() && !g.isRefreshing.Load():
+		case view.needsRecords() && g.mayFetch():
 			expectedBytes := min(int64(fetchBytes), int64(min(view.head-view.sequence, math.MaxUint32))*estimatedRecordBytes)
 			err = g.device.runDeferred(ctx, expectedBytes, func(ctx context.Context) error {
-				if !g.getView().needsRecords() || g.isRefreshing.Load() || len(g.getApplicableRecords()) > 0 {
+				if !g.getView().needsRecords() || !g.mayFetch() || len(g.getApplicableRecords()) > 0 {
 					return nil
 				}
 				return g.obtainRecords(ctx, fetchBytes)
@@ -232,22 +232,6 @@ func (g *group) activateState(ctx context.Context, mayAwaitRepair bool) error {
 			return err
 		}
 	}
-}
-
-// compareHead reads the service's head, with at most one record, and reports whether the group is
-// active and has applied it.
-func (g *group) compareHead(ctx context.Context) (isCurrent bool, err error) {
-	if g.getView().status != statusActive {
-		return false, nil
-	}
-	defer g.schedule()
-	if err := g.fetchRecords(ctx, 1); err != nil {
-		return false, err
-	}
-	g.updateView(func(view *groupView) {
-		view.isUnverified, isCurrent = false, view.status == statusActive && !view.needsRecords()
-	})
-	return isCurrent, nil
 }
 
 // sync is ensureCurrent for the service's head.

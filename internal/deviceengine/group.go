@@ -284,7 +284,7 @@ func (g *group) getQueuedSequence() uint64 {
 // schedule starts the background work that the view calls for. It does not block.
 func (g *group) schedule() {
 	d, view := g.device, g.getView()
-	if view.needsRecords() && !g.submitQueue() && !g.isRefreshing.Load() || view.needsJoin() || view.needsRemoval() {
+	if view.needsRecords() && !g.submitQueue() && g.mayFetch() || view.needsJoin() || view.needsRemoval() {
 		d.scheduleTask(&g.followTask, g.followLog)
 	}
 	if d.config.Hooks.DisableRefresh {

@@ -178,18 +178,18 @@ func (d *Device) Sync(ctx context.Context) error {
 		return err
 	}
 	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().isMember() && !g.getView().needsJoin() })
-	isCurrent := make([]bool, len(groups))
-	if err := runParallel(ctx, len(groups), maxSmallCalls, func(ctx context.Context, index int) (err error) {
-		isCurrent[index], err = groups[index].compareHead(ctx)
-		return err
-	}); err != nil {
+	isConfirmed, err := d.confirmHeads(ctx)
+	if err != nil {
 		return err
 	}
-	err := runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
-		if isCurrent[index] {
-			return nil
+	err = runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+		g := groups[index]
+		syncGroup := g.sync
+		if isConfirmed[g] {
+			syncGroup = g.ensureCurrent
 		}
-		if err := cmp.Or(d.SyncGroup(ctx, groups[index].id), d.writer.WaitForCapacity(ctx)); !errors.Is(err, ErrNotMember) {
+		defer g.schedule()
+		if err := cmp.Or(syncGroup(ctx), d.writer.WaitForCapacity(ctx)); !errors.Is(err, ErrNotMember) {
 			return err
 		}
 		return nil

@@ -16,7 +16,7 @@ func TestSharedCommitsReplaceFetchesOnlyWhileEnabled(t *testing.T) {
 	group := h.createGroup(committer, follower, laggard)
 	var fetchCount atomic.Int64
 	client := h.Dial(transport.Config{Observe: func(attempt transport.Attempt) {
-		if attempt.Request.GetFetch() != nil {
+		if attempt.Request.GetFetch() != nil || attempt.Request.GetSubscribe().GetMaxRecordBytes() > 0 {
 			fetchCount.Add(1)
 		}
 	}})

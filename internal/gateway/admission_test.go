@@ -280,7 +280,7 @@ func TestWindowServesLightSessionFirstAndShedsAfterTimeout(t *testing.T) {
 		sessions, selectGroup := openSessions(t, g, 2), newGroupGenerator()
 		replies, lastID := fillWindow(b, sessions[0])
 		otherGroup := selectGroup()
-		for g.getGroupTable(otherGroup[:]) != g.getGroupTable(testGroup[:]) {
+		for servicepb.LocateGroup(testLayout, otherGroup[:]) != servicepb.LocateGroup(testLayout, testGroup[:]) {
 			otherGroup = selectGroup()
 		}
 		sessions[1].sendRequest(buildSend(otherGroup, 1))

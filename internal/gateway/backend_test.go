@@ -9,12 +9,16 @@ import (
 	"testing"
 	"time"
 
+	"korvel.example/korvel/internal/gateway/fanout"
+	"korvel.example/korvel/internal/push"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/shardtest"
-	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
+
+type groupID = fanout.GroupID
 
 // unenrolledUser is the only user whose devices are not active.
 const unenrolledUser = "unenrolled"
@@ -27,36 +31,44 @@ var testLayout = shard.Layout{AccountShardCount: 2, GroupShardCount: 8}
 // backend is a model of the account and group services, behind the real Publisher.
 type backend struct {
 	*shardtest.Cluster
-	publisher Publisher
+	publisher push.Publisher
 	leaseTerm time.Duration
-	// returnsMissedRecords makes head comparisons and fetches return the groups' records.
-	returnsMissedRecords bool
-	// interceptPush, if set, decides whether and when a push is sent.
-	interceptPush atomic.Pointer[func(send func())]
+	// omitsHistory saves the memory of records and events. A new leader then has no earlier event.
+	omitsHistory bool
 	// interceptReply, if set, decides when a computed reply is sent.
 	interceptReply atomic.Pointer[func(request shard.Request, send func())]
 
 	mutex           sync.Mutex
 	groups          map[groupID]*modelGroup
+	events          map[shard.ID][]*servicepb.GroupEvent
 	revoked         []*servicepb.RevokedDevice
+	groupsOfUser    map[string][]byte
 	confirmedCursor uint64
 	recordCount     int
 	served          []*servicepb.DeviceRequest
 }
 
 type modelGroup struct {
-	head, lastAddition, lastRemoval uint64
-	records                         []*korvelv1.Record
-	readable                        map[string]uint64
+	head    uint64
+	records []*korvelv1.Record
+	// spans holds each user's latest membership.
+	spans map[string]modelSpan
 }
 
+type modelSpan struct{ first, last uint64 }
+
 func newBackend(t testing.TB) *backend {
-	b := &backend{groups: map[groupID]*modelGroup{}, leaseTerm: time.Hour}
-	wrapped := b.publisher.WrapFactory(func(replica shard.Replica, _ shard.Router) shard.Service {
+	b := &backend{
+		groups: map[groupID]*modelGroup{}, events: map[shard.ID][]*servicepb.GroupEvent{},
+		groupsOfUser: map[string][]byte{}, leaseTerm: time.Hour,
+	}
+	wrapped := b.publisher.WrapFactory(WrapGroupFactory(func(replica shard.Replica, _ shard.Router) shard.Service {
 		return modelService{backend: b, id: replica.ShardID()}
-	})
+	}))
 	factory := func(replica shard.Replica, router shard.Router) shard.Service {
-		return wrapped(replica, interceptingRouter{router, b})
+		service := wrapped(replica, router)
+		b.publisher.PublishGroupEvents(replica.ShardID(), b.events[replica.ShardID()]) // as a follower has done
+		return service
 	}
 	b.Cluster = shardtest.NewCluster(t, testLayout, map[shard.Kind]shard.ServiceFactory{shard.KindAccount: factory, shard.KindGroup: factory})
 	return b
@@ -71,32 +83,64 @@ func (b *backend) startGateway(t testing.TB, config Config) *Gateway {
 	return g
 }
 
+// changeLeader replaces the leader of the shard id by a follower, which may have just restarted.
+func (b *backend) changeLeader(id shard.ID, hasRestarted bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if hasRestarted {
+		b.events[id] = nil
+	}
+	b.ChangeLeader(id)
+}
+
 // appendRecord appends a record that also adds and removes users, and returns its sequence.
 func (b *backend) appendRecord(id groupID, body []byte, added, removed []string) uint64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	return b.publishEvent(b.applyRecord(id, body, added, removed))
+}
+
+// appendRefresh appends a commit by user that changes no membership.
+func (b *backend) appendRefresh(id groupID, user string) uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	event := b.applyRecord(id, nil, nil, nil)
+	event.Records[0].Kind, event.Records[0].User = korvelv1.Record_COMMIT, user
+	event.IsDeferrable, event.RefreshedUsers = true, []string{user}
+	return b.publishEvent(event)
+}
+
+func (b *backend) applyRecord(id groupID, body []byte, added, removed []string) *servicepb.GroupEvent {
 	group := b.groups[id]
 	if group == nil {
-		group = &modelGroup{readable: map[string]uint64{}}
+		group = &modelGroup{spans: map[string]modelSpan{}}
 		b.groups[id] = group
 	}
 	group.head++
 	for _, user := range removed {
-		group.readable[user], group.lastRemoval = group.head, group.head
+		group.spans[user] = modelSpan{group.spans[user].first, group.head}
 	}
 	for _, user := range added {
-		group.readable[user], group.lastAddition = servicepb.UnlimitedSequence, group.head
+		group.spans[user] = modelSpan{group.head, servicepb.UnlimitedSequence}
+		b.groupsOfUser[user] = append(b.groupsOfUser[user], id[:]...)
 	}
-	kind := korvelv1.Record_MESSAGE
+	record := &korvelv1.Record{Sequence: group.head, Kind: korvelv1.Record_MESSAGE, Body: body}
 	if b.recordCount++; b.recordCount%recordsPerCommit == 0 {
-		kind = korvelv1.Record_COMMIT
+		record.Kind = korvelv1.Record_COMMIT
 	}
-	event := &servicepb.GroupEvent{GroupId: id[:], Records: []*korvelv1.Record{{Sequence: group.head, Kind: kind, User: recordAuthor, Body: body}}, RemovedUsers: removed}
-	if b.returnsMissedRecords {
-		group.records = append(group.records, event.Records...)
+	if !b.omitsHistory {
+		group.records = append(group.records, record)
 	}
-	b.publisher.PublishGroupEvents(servicepb.LocateGroup(testLayout, id[:]), []*servicepb.GroupEvent{event})
-	return group.head
+	return &servicepb.GroupEvent{GroupId: id[:], Records: []*korvelv1.Record{record}, AddedUsers: added, RemovedUsers: removed}
+}
+
+func (b *backend) publishEvent(event *servicepb.GroupEvent) uint64 {
+	id := servicepb.LocateGroup(testLayout, event.GroupId)
+	if !b.omitsHistory {
+		b.events[id] = append(b.events[id], event)
+	}
+	b.publisher.PublishGroupEvents(id, []*servicepb.GroupEvent{event})
+	return event.Records[0].Sequence
 }
 
 func (b *backend) revokeDevice(user string, key []byte) {
@@ -131,20 +175,6 @@ func (b *backend) holdReplies(method shard.Method) <-chan func() {
 	return held
 }
 
-type interceptingRouter struct {
-	shard.Router
-	backend *backend
-}
-
-func (r interceptingRouter) SendToNode(node shard.NodeID, class traffic.Class, method shard.Method, payload []byte) error {
-	intercept := r.backend.interceptPush.Load()
-	if intercept == nil {
-		return r.Router.SendToNode(node, class, method, payload)
-	}
-	(*intercept)(func() { _ = r.Router.SendToNode(node, class, method, payload) })
-	return nil
-}
-
 type modelService struct {
 	shard.Service
 	backend *backend
@@ -165,6 +195,10 @@ func (s modelService) HandleRequest(request shard.Request) {
 		servicepb.GetDeviceState.ServeInGoroutine(request, wrapWithLock(b, b.getDeviceState))
 	case servicepb.MethodRenewLease:
 		servicepb.RenewLease.ServeInGoroutine(request, wrapWithLock(b, b.renewLease))
+	case servicepb.MethodListGroups:
+		servicepb.ListGroups.ServeInGoroutine(request, wrapWithLock(b, b.listGroups))
+	case servicepb.MethodReadRecords:
+		servicepb.ReadRecords.ServeInGoroutine(request, wrapWithLock(b, b.readRecords))
 	case servicepb.MethodGetHeads:
 		servicepb.GetHeads.ServeInGoroutine(request, wrapWithLock(b, s.getHeads))
 	}
@@ -180,11 +214,7 @@ func wrapWithLock[In, Out any](b *backend, serve func(In) Out) func(context.Cont
 
 func (b *backend) serveDevice(request *servicepb.DeviceRequest) *korvelv1.Response {
 	b.served = append(b.served, request)
-	if fetch := request.Request.GetFetch(); fetch != nil && b.returnsMissedRecords {
-		group := b.groups[groupID(request.Request.GroupId)]
-		records := group.records[fetch.AfterSequence:min(fetch.AfterSequence+8, group.head, group.readable[request.Caller.User])]
-		return &korvelv1.Response{Body: &korvelv1.Response_Fetch{Fetch: &korvelv1.FetchResponse{Records: records}}}
-	} else if fetch != nil {
+	if request.Request.GetFetch() != nil {
 		return buildLargeFetchResponse()
 	}
 	return &korvelv1.Response{Body: &korvelv1.Response_Send{Send: &korvelv1.SendResponse{Sequence: uint64(len(b.served))}}}
@@ -219,13 +249,32 @@ func (s modelService) getHeads(request *servicepb.HeadsRequest) *servicepb.Heads
 		if group == nil {
 			continue
 		}
-		heads[index] = servicepb.GroupHead{
-			HeadSequence: group.head, ReadableSequence: group.readable[topic.User],
-			LastAdditionSequence: group.lastAddition, LastRemovalSequence: group.lastRemoval,
-		}
-		if known := topic.KnownSequence; s.backend.returnsMissedRecords && known > 0 && known >= group.lastRemoval {
-			heads[index].Records = group.records[known:]
-		}
+		span := group.spans[topic.User]
+		heads[index] = servicepb.GroupHead{HeadSequence: group.head, FirstSequence: span.first, ReadableSequence: span.last}
 	}
 	return servicepb.NewGroupHeadsResponse(heads)
+}
+
+func (b *backend) listGroups(request *servicepb.UserList) *servicepb.ListGroupsResponse {
+	response := &servicepb.ListGroupsResponse{}
+	for _, user := range request.Users {
+		response.GroupIds = append(response.GroupIds, b.groupsOfUser[user])
+	}
+	return response
+}
+
+func (b *backend) readRecords(request *servicepb.ReadRecordsRequest) *servicepb.ReadRecordsResponse {
+	const maxRunLength, maxRunCount = 8, 100
+	response := &servicepb.ReadRecordsResponse{}
+	for _, cursor := range request.Cursors[:min(len(request.Cursors), maxRunCount)] {
+		group, run := b.groups[groupID(cursor.GroupId)], &servicepb.RecordRun{}
+		for _, record := range group.records[cursor.Sequence:min(cursor.Sequence+maxRunLength, group.head)] {
+			if record.SizeVT() > servicepb.MaxPushedRecordBytes {
+				break
+			}
+			run.Records = append(run.Records, wirefield.EncodeMessage(record))
+		}
+		response.Runs = append(response.Runs, run)
+	}
+	return response
 }

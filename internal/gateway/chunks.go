@@ -11,6 +11,8 @@ import (
 
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -25,14 +27,51 @@ const (
 type chunkDigest = [sha256.Size]byte
 
 type sentChunk struct {
-	node   shard.NodeID
+	node shard.NodeID
+	// Replies are ordered only within a class.
+	class  traffic.Class
 	digest chunkDigest
 }
 
-// chunkSender is the leader's side. The zero value is ready for use.
+// WrapGroupFactory returns a factory whose services also serve servicepb.MethodChunkedRequest.
+func WrapGroupFactory(factory shard.ServiceFactory) shard.ServiceFactory {
+	return func(replica shard.Replica, router shard.Router) shard.Service {
+		return &chunkSender{Service: factory(replica, router), router: router}
+	}
+}
+
+// chunkSender is the leader's side.
 type chunkSender struct {
+	shard.Service
+	router shard.Router
+
 	mutex sync.Mutex
 	sent  map[sentChunk]bool
+}
+
+// HandleRequest implements shard.Service.
+func (s *chunkSender) HandleRequest(request shard.Request) {
+	if request.Method != servicepb.MethodChunkedRequest && request.Method != servicepb.MethodChunkedRetry {
+		s.Service.HandleRequest(request)
+		return
+	}
+	s.serveChunkedRequest(request)
+}
+
+func (s *chunkSender) serveChunkedRequest(request shard.Request) {
+	inner := request
+	inner.Method = servicepb.MethodDeviceRequest
+	inner.Reply = func(response []byte, err error) {
+		switch {
+		case err != nil:
+			request.Reply(nil, err)
+		case len(response) < minChunkBytes || request.From == s.router.NodeID():
+			request.Reply(wirefield.EncodeMessage(&servicepb.ChunkedResponse{Chunks: []*servicepb.Chunk{{Data: response}}}), nil)
+		default:
+			go s.sendResponse(request, response)
+		}
+	}
+	s.Service.HandleRequest(inner)
 }
 
 // sendResponse answers request with response as a servicepb.ChunkedResponse.
@@ -48,13 +87,13 @@ func (s *chunkSender) sendResponse(request shard.Request, response []byte) {
 		if chunk.Digest == nil {
 			continue
 		}
-		key := sentChunk{request.From, chunkDigest(chunk.Digest)}
+		key := sentChunk{request.From, request.Class, chunkDigest(chunk.Digest)}
 		if s.sent[key] && request.Method == servicepb.MethodChunkedRequest {
 			chunk.Data = nil
 		}
 		s.sent[key] = true
 	}
-	request.Reply(encodeMessage(&servicepb.ChunkedResponse{Chunks: chunks}), nil)
+	request.Reply(wirefield.EncodeMessage(&servicepb.ChunkedResponse{Chunks: chunks}), nil)
 }
 
 func splitResponse(response []byte) (chunks []*servicepb.Chunk) {

@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -19,7 +20,7 @@ func buildLargeFetchResponse() *korvelv1.Response {
 
 func TestLargeFieldsReachEachGatewayOnce(t *testing.T) {
 	var sender chunkSender
-	expected, caches := encodeMessage(buildLargeFetchResponse()), []*chunkCache{newChunkCache(), newChunkCache()}
+	expected, caches := wirefield.EncodeMessage(buildLargeFetchResponse()), []*chunkCache{newChunkCache(), newChunkCache()}
 	sentBytes := 0
 	for index := range 100 {
 		node := index % len(caches)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -175,7 +176,7 @@ func (s *testSession) buildAuthentication() *korvelv1.Request {
 
 func (s *testSession) sendRequest(request *korvelv1.Request) uint64 {
 	request.Id, request.SessionId = s.lastRequestID.Add(1), s.id
-	s.input <- encodeMessage(&korvelv1.ClientFrame{Requests: []*korvelv1.Request{request}})
+	s.input <- wirefield.EncodeMessage(&korvelv1.ClientFrame{Requests: []*korvelv1.Request{request}})
 	return request.Id
 }
 

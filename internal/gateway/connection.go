@@ -10,9 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/gateway/flowcontrol"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -42,14 +44,13 @@ type Stream interface {
 
 // connection is one Stream and its sessions.
 type connection struct {
-	gateway      *Gateway
-	stream       Stream
-	ctx          context.Context
-	cancel       context.CancelCauseFunc
-	serialNumber uint64
-	challenge    [32]byte
-	outbox       outbox
-	reads        readQueue
+	gateway   *Gateway
+	stream    Stream
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	challenge [32]byte
+	outbox    outbox
+	reads     readQueue
 	// unusedTimer ends a connection that opens no session.
 	unusedTimer *time.Timer
 	// sessions belongs to the goroutine that reads frames. An ended session stays until its ID is
@@ -59,8 +60,6 @@ type connection struct {
 	fragments []byte
 	// sessionCount excludes the ended sessions.
 	sessionCount atomic.Int32
-	// subscribeCount is the number of unanswered SubscribeRequests.
-	subscribeCount atomic.Int32
 	// shedAuthentication is the latest OVERLOADED refusal of an authentication, at shedTime.
 	shedAuthentication *korvelv1.Error
 	shedTime           time.Duration
@@ -72,9 +71,10 @@ func (g *Gateway) AcceptStream(stream Stream) {
 		stream.Abort(errShuttingDown)
 		return
 	}
-	c := &connection{gateway: g, stream: stream, serialNumber: g.serialNumber.Add(1), sessions: map[uint32]*session{}}
+	c := &connection{gateway: g, stream: stream, sessions: map[uint32]*session{}}
 	c.ctx, c.cancel = context.WithCancelCause(g.ctx)
 	c.outbox.connection, c.reads.outbox, c.reads.responseBytes = c, &c.outbox, initialResponseBytes
+	c.outbox.pushes = g.hub.NewQueue(&c.outbox)
 	c.unusedTimer = time.AfterFunc(authenticationTimeout, func() { c.cancel(errNoSession) })
 	cancelExpiry := context.AfterFunc(g.generation.Load(), func() {
 		time.AfterFunc(mathrand.N(connectionExpiryPeriod), func() { c.cancel(errHelloOutdated) })
@@ -97,7 +97,7 @@ func (c *connection) sendHello() {
 	hello := c.gateway.buildHello()
 	hello.AcceptsFragments = true
 	hello.Challenge, hello.NodeId = c.challenge[:], uint64(c.gateway.router.NodeID())
-	c.outbox.sendField(fieldHello, encodeMessage(hello), nil)
+	c.outbox.sendField(fieldHello, wirefield.EncodeMessage(hello), nil)
 	if c.gateway.isIsolated.Load() {
 		c.outbox.sendField(fieldIsolation, nil, nil)
 	}
@@ -190,7 +190,7 @@ func (c *connection) handleRequest(r request) *korvelv1.Error {
 		s.submitRead(r)
 		return nil
 	case len(r.groupID) > 0:
-		c.outbox.resetPushLimit()
+		c.outbox.pushes.ResetWriteLimit()
 	}
 	return s.forwardRequest(r, nil)
 }
@@ -218,8 +218,7 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 	}
 	g := c.gateway
 	s := &session{
-		connection: c, id: r.sessionID, user: input.User, deviceKey: input.DeviceKey, notificationsOnly: input.NotificationsOnly,
-		key:   sessionKey(c.serialNumber<<sessionSerialBits | g.serialNumber.Add(1)),
+		connection: c, id: r.sessionID, user: input.User, deviceKey: input.DeviceKey,
 		lease: g.leases[servicepb.LocateAccount(g.layout, input.User).Index()],
 	}
 	var ticket flowcontrol.Ticket
@@ -241,7 +240,7 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 			c.outbox.sendError(requestID, cause)
 			return
 		}
-		c.outbox.sendResponse(requestID, encodeMessage(&korvelv1.Response{Body: &korvelv1.Response_Authenticate{Authenticate: response}}))
+		c.outbox.sendResponse(requestID, wirefield.EncodeMessage(&korvelv1.Response{Body: &korvelv1.Response_Authenticate{Authenticate: response}}))
 		go s.releaseWaiters()
 	})
 	return nil
@@ -263,12 +262,13 @@ func (c *connection) registerSession(s *session, input *korvelv1.AuthenticateReq
 	}
 	g.sessionCount.Add(1)
 	c.sessionCount.Add(1)
-	g.sessions.addSession(s)
+	s.subscriber = c.outbox.pushes.NewSubscriber(fanout.Identity{
+		Session: s, SessionID: s.id, User: s.user, DeviceKey: s.deviceKey, NotificationsOnly: input.NotificationsOnly,
+	})
 	if oldest := s.lease.registerSession(s); oldest != nil {
 		oldest.endAndNotify(g.shedRequest("sessions", "newer sessions of the same device or user replaced this one"))
 	}
 	c.sessions[s.id] = s
-	c.outbox.isShared.Store(len(c.sessions) > 1)
 	c.unusedTimer.Stop()
 	return nil
 }

@@ -96,6 +96,7 @@ func listGroupsOfDevices(groups [][]int) [][]groupID {
 
 func newPopulatedBackend(b *testing.B, groups [][]int) *backend {
 	model := newBackend(b)
+	model.omitsHistory = true
 	for index, devices := range groups {
 		var users []string
 		for _, device := range devices {
@@ -165,7 +166,7 @@ func BenchmarkDelivery(b *testing.B) {
 func measureDelivery(b *testing.B, transport string) {
 	groups := planGroups()
 	model := newPopulatedBackend(b, groups)
-	e, _ := json.Marshal(startServer(b, model.startGateway(b, Config{MaxPushDelay: *benchmarkDelay}), transport))
+	e, _ := json.Marshal(startServer(b, model.startGateway(b, Config{MaxPushDelay: *benchmarkDelay, CoreCount: runtime.GOMAXPROCS(0)}), transport))
 	idleBytes, idleCPU := measureLiveBytes(), measureCPUSeconds(b)
 	clients := exec.CommandContext(b.Context(), os.Args[0], os.Args[1:]...)
 	clients.Env, clients.Stderr = append(os.Environ(), clientVariable+"="+string(e)), os.Stderr

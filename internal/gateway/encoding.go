@@ -6,61 +6,35 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// The gateway forwards requests, responses and records without decoding them, and appends the
-// fields that differ between recipients. Concatenating protobuf encodings merges their fields.
+// The gateway forwards requests and responses without decoding them.
 var (
-	fieldHello             = findField(&korvelv1.ServerFrame{}, "hello")
-	fieldResponses         = findField(&korvelv1.ServerFrame{}, "responses")
-	fieldGroupUpdates      = findField(&korvelv1.ServerFrame{}, "group_updates")
-	fieldAccountUpdates    = findField(&korvelv1.ServerFrame{}, "account_updates")
-	fieldSessionEnds       = findField(&korvelv1.ServerFrame{}, "session_ends")
-	fieldIsolation         = findField(&korvelv1.ServerFrame{}, "isolation")
-	fieldResponseAccount   = findField(&korvelv1.Response{}, "account")
-	fieldResponseError     = findField(&korvelv1.Response{}, "error")
-	fieldRevocationCount   = findField(&korvelv1.AccountUpdate{}, "revocation_count")
-	fieldResponseID        = findField(&korvelv1.Response{}, "id")
-	fieldGroupSessionIDs   = findField(&korvelv1.GroupUpdate{}, "session_ids")
-	fieldAccountSessionIDs = findField(&korvelv1.AccountUpdate{}, "session_ids")
-	fieldRequests          = findField(&korvelv1.ClientFrame{}, "requests")
-	fieldCompressed        = findField(&korvelv1.ClientFrame{}, "compressed_requests")
-	fieldRequestID         = findField(&korvelv1.Request{}, "id")
-	fieldSessionID         = findField(&korvelv1.Request{}, "session_id")
-	fieldGroupID           = findField(&korvelv1.Request{}, "group_id")
-	fieldTimeout           = findField(&korvelv1.Request{}, "timeout_ms")
-	fieldSubscribeGroups   = findField(&korvelv1.SubscribeRequest{}, "groups")
-	fieldMaxRecordBytes    = findField(&korvelv1.SubscribeRequest{}, "max_record_bytes")
-	fieldDeviceRequest     = findField(&servicepb.DeviceRequest{}, "request")
-	fieldPushShardID       = findField(&servicepb.Push{}, "shard_id")
-	fieldCaller            = findField(&servicepb.DeviceRequest{}, "caller")
+	fieldHello           = wirefield.FindNumber(&korvelv1.ServerFrame{}, "hello")
+	fieldResponses       = wirefield.FindNumber(&korvelv1.ServerFrame{}, "responses")
+	fieldSessionEnds     = wirefield.FindNumber(&korvelv1.ServerFrame{}, "session_ends")
+	fieldIsolation       = wirefield.FindNumber(&korvelv1.ServerFrame{}, "isolation")
+	fieldResponseAccount = wirefield.FindNumber(&korvelv1.Response{}, "account")
+	fieldResponseError   = wirefield.FindNumber(&korvelv1.Response{}, "error")
+	fieldRevocationCount = wirefield.FindNumber(&korvelv1.AccountUpdate{}, "revocation_count")
+	fieldResponseID      = wirefield.FindNumber(&korvelv1.Response{}, "id")
+	fieldRequests        = wirefield.FindNumber(&korvelv1.ClientFrame{}, "requests")
+	fieldCompressed      = wirefield.FindNumber(&korvelv1.ClientFrame{}, "compressed_requests")
+	fieldRequestID       = wirefield.FindNumber(&korvelv1.Request{}, "id")
+	fieldSessionID       = wirefield.FindNumber(&korvelv1.Request{}, "session_id")
+	fieldGroupID         = wirefield.FindNumber(&korvelv1.Request{}, "group_id")
+	fieldTimeout         = wirefield.FindNumber(&korvelv1.Request{}, "timeout_ms")
+	fieldSubscribeGroups = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "groups")
+	fieldMaxRecordBytes  = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "max_record_bytes")
+	fieldSummary         = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "summary")
+	fieldIsLinearizable  = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "is_linearizable")
+	fieldDeviceRequest   = wirefield.FindNumber(&servicepb.DeviceRequest{}, "request")
+	fieldCaller          = wirefield.FindNumber(&servicepb.DeviceRequest{}, "caller")
 )
-
-func findField(message proto.Message, name protoreflect.Name) protowire.Number {
-	return message.ProtoReflect().Descriptor().Fields().ByName(name).Number()
-}
-
-// encodeMessage returns the encoding of message. Generated MarshalVT methods never fail.
-func encodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	encoded, _ := message.MarshalVT()
-	return encoded
-}
-
-func appendVarintField(output []byte, number protowire.Number, value uint64) []byte {
-	return protowire.AppendVarint(protowire.AppendTag(output, number, protowire.VarintType), value)
-}
-
-// appendMessageField appends the message whose encoding is body followed by suffix.
-func appendMessageField(output []byte, number protowire.Number, body, suffix []byte) []byte {
-	output = protowire.AppendTag(output, number, protowire.BytesType)
-	output = protowire.AppendVarint(output, uint64(len(body)+len(suffix)))
-	return append(append(output, body...), suffix...)
-}
 
 // wireField is one field of an encoded message.
 type wireField struct {
@@ -138,20 +112,4 @@ func parseRequest(encoded []byte) (request, error) {
 		return nil
 	})
 	return r, err
-}
-
-// groupUpdate is a korvelv1.GroupUpdate without session IDs.
-type groupUpdate struct {
-	id groupID
-	// The records are those in (after, head].
-	after, head uint64
-	// isUrgent marks commits and notifications. A device that lacks a commit loses its next epoch race.
-	isUrgent bool
-	encoded  []byte
-}
-
-func newGroupUpdate(id groupID, head uint64, records []*korvelv1.Record) groupUpdate {
-	update := korvelv1.GroupUpdate{GroupId: id[:], HeadSequence: head, Records: records}
-	isUrgent := len(update.Records) == 0 || records[0].Kind != korvelv1.Record_MESSAGE
-	return groupUpdate{id, head - uint64(len(records)), head, isUrgent, encodeMessage(&update)}
 }

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/push"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -50,9 +51,8 @@ func TestSlowReplicaDoesNotReduceMessageThroughput(t *testing.T) {
 func TestSubscriptionBacklogIsNotShedAndDelaysNoOtherRequest(t *testing.T) {
 	runWithGateway(t, Limits{MaxRequestBytes: Limits{}.WithDefaults().MaxRequestBytes / 16}, func(t *testing.T, b *backend, g *Gateway) {
 		sessions, resident, selectGroup := openSessions(t, g, 11000/16), connectClient(t, g).openSession("kofi"), newGroupGenerator()
-		for _, table := range g.groupTables {
-			table.mutex.Lock() // as during a long batch
-		}
+		released := make(chan struct{})
+		b.interceptReply.Store(new(func(_ shard.Request, send func()) { go func() { <-released; send() }() }))
 		var ids []uint64
 		for _, s := range sessions {
 			groups := make([]groupID, groupsPerDevice)
@@ -60,11 +60,6 @@ func TestSubscriptionBacklogIsNotShedAndDelaysNoOtherRequest(t *testing.T) {
 				groups[index] = selectGroup()
 			}
 			ids = append(ids, s.sendRequest(buildSubscribe(groups...)))
-		}
-		released := make(chan struct{})
-		b.interceptReply.Store(new(func(_ shard.Request, send func()) { go func() { <-released; send() }() }))
-		for _, table := range g.groupTables {
-			table.mutex.Unlock()
 		}
 		const readCount = 3 * congestedReadCount
 		for range readCount {
@@ -86,7 +81,7 @@ func TestArrivingMemberIsPushedRecentRecords(t *testing.T) {
 		const recordBytes, unlimitedBytes = 1000, 1 << 20
 		b.appendRecord(testGroup, nil, []string{"kofi", "removed"}, nil)
 		client := connectClient(t, g)
-		for range minRecentSubscriberCount {
+		for range 2 {
 			client.openSession("kofi", testGroup)
 		}
 		b.appendRecord(testGroup, nil, nil, nil)
@@ -107,12 +102,12 @@ func TestArrivingSessionsShareOneCopyOfAMissedRecord(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 		const recordBytes = 32 << 10
 		b.appendRecord(testGroup, nil, []string{"kofi", "user0", "user1", "user2"}, nil)
-		for range minRecentSubscriberCount {
+		for range 2 {
 			connectClient(t, g).openSession("kofi", testGroup)
 		}
 		b.appendRecord(testGroup, make([]byte, recordBytes), nil, nil)
 		sessions := openSessions(t, g, 3)
-		b.interceptReply.Store(new(func(_ shard.Request, send func()) { time.AfterFunc(maxSharingDelay/4, send) }))
+		b.interceptReply.Store(new(func(_ shard.Request, send func()) { time.AfterFunc(push.ReadTimeout/2, send) }))
 		for _, s := range sessions {
 			s.sendRequest(buildSubscribeAfter(1, 2*recordBytes))
 			synctest.Wait()
@@ -122,48 +117,6 @@ func TestArrivingSessionsShareOneCopyOfAMissedRecord(t *testing.T) {
 		}
 		if byteCount := sessions[0].receivedBytes.Load(); byteCount > 2*recordBytes || len(b.listServed()) > 0 {
 			t.Errorf("the connection received %d bytes after %d fetches, expected one copy and none", byteCount, len(b.listServed()))
-		}
-	})
-}
-
-// A leader that has just restarted reads every head from its disk.
-func TestNewRecordsDoNotWaitForAllHeadsAfterLeaderChange(t *testing.T) {
-	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
-		const activeCount = 100
-		b.returnsMissedRecords = true
-		ids := createGroupsOfOneShard(b, g, 3*maxBatchSize)
-		s := connectClient(t, g).openSession("kofi", ids...)
-		for range maxChangedGroups {
-			b.appendRecord(testGroup, nil, nil, nil) // displaces the creations
-		}
-		appendRecords := func(ids []groupID) {
-			for _, id := range ids {
-				b.appendRecord(id, nil, nil, nil)
-			}
-		}
-		expectRecordCount := func(expected int) {
-			t.Helper()
-			if synctest.Wait(); len(s.getPushes().sequences) != expected {
-				t.Fatalf("the session received %d records, expected %d", len(s.getPushes().sequences), expected)
-			}
-		}
-		heads := b.holdReplies(servicepb.MethodGetHeads)
-		b.interceptPush.Store(new(func(func()) {}))
-		b.ChangeLeader(servicepb.LocateGroup(testLayout, testGroup[:]))
-		synctest.Wait()
-		appendRecords(ids[:activeCount])
-		b.interceptPush.Store(nil)
-		sendFirstBatch := <-heads
-		appendRecords(ids[activeCount:][:activeCount])
-		expectRecordCount(activeCount)
-		sendFirstBatch()
-		(<-heads)()
-		expectRecordCount(2 * activeCount)
-		(<-heads)()
-		service := b.publisher.lockService(servicepb.LocateGroup(testLayout, testGroup[:]))
-		defer service.mutex.Unlock()
-		if len(service.topics.wildcards) > 0 {
-			t.Error("the gateway is still pushed all events")
 		}
 	})
 }
@@ -185,30 +138,4 @@ func TestRecordsOfLapsedLeaseArePushedExceptToRevokedDevice(t *testing.T) {
 		phone.expectPushes(3, 2, 3)
 		stolen.expectPushes(1)
 	})
-}
-
-func TestRecentUpdatesAreConsecutiveAndBounded(t *testing.T) {
-	const limitBytes, recordBytes = 1 << 20, 4 << 10
-	recent := newRecentUpdates(limitBytes)
-	addRecord := func(id groupID, sequence uint64, byteCount int) {
-		recent.addUpdate(newGroupUpdate(id, sequence, []*korvelv1.Record{{Sequence: sequence, Body: make([]byte, byteCount)}}))
-	}
-	for sequence := range uint64(100) {
-		addRecord(testGroup, sequence+1, recordBytes)
-	}
-	if recent.listUpdatesAfter(testGroup, 100-maxRecentBytesPerGroup/recordBytes) != nil || len(recent.listUpdatesAfter(testGroup, 97)) != 3 {
-		t.Errorf("expected only the latest %d bytes of the group", maxRecentBytesPerGroup)
-	}
-	if addRecord(testGroup, 102, recordBytes); recent.listUpdatesAfter(testGroup, 99) != nil {
-		t.Error("updates before a missing record were kept")
-	}
-	if addRecord(testGroup, 103, maxRecentBytesPerGroup); recent.listUpdatesAfter(testGroup, 102) != nil {
-		t.Error("an update above the limit of a group was kept")
-	}
-	for index := range limitBytes / recordBytes {
-		addRecord(buildGroupID(index), 1, recordBytes)
-	}
-	if recent.listUpdatesAfter(buildGroupID(0), 0) != nil {
-		t.Errorf("the updates exceed %d bytes", limitBytes)
-	}
 }

@@ -6,11 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/shard"
 )
 
 // flushInterval is the resolution of delayed writes.
-const flushInterval = 10 * time.Millisecond
+const flushInterval = fanout.FlushInterval
 
 // flusher writes the delayed output of all connections in ticks, because waking a thread costs more
 // than the write that it is woken for. See journal/push-transport.md.

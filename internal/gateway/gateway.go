@@ -1,11 +1,9 @@
 // Package gateway serves device connections: it authenticates sessions, holds the leases that lock
 // revoked devices out (P6), routes requests to shard leaders and pushes new records to members.
 //
-// Push has two levels. A Publisher on each shard's leader sends an event once to every subscribed
-// gateway. The gateway's feed for that shard encodes it once and queues it on each connection.
+// Package fanout routes the records, and a connection's outbox writes them.
 //
-// Locks are taken in the order feed, session, lease, outbox, read queue. Those of a subscription queue
-// and of the recent updates are taken last.
+// Locks are taken in the order fanout.Hub, session, lease, outbox, read queue.
 package gateway
 
 import (
@@ -20,6 +18,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/gateway/flowcontrol"
 	"korvel.example/korvel/internal/pacing"
 	"korvel.example/korvel/internal/traffic"
@@ -33,6 +32,8 @@ const (
 	maxReadinessShards     = 24
 	readinessTimeout       = 500 * time.Millisecond
 	connectionExpiryPeriod = 10 * time.Minute
+	// membershipsPerConnection scales Limits.MaxConnections to the size of the membership index.
+	membershipsPerConnection = 256
 )
 
 // Config configures a Gateway.
@@ -49,6 +50,8 @@ type Config struct {
 	IsIsolated func() bool
 	// MaxPushDelay is the time for which a heavily loaded gateway batches the pushes to a connection.
 	MaxPushDelay time.Duration
+	// Retention, unless it is zero, bounds the age of cached records.
+	Retention time.Duration
 	// CoreCount is the number of cores of the node. Zero counts as one.
 	CoreCount int
 }
@@ -66,20 +69,13 @@ type Gateway struct {
 	limits     Limits
 	flow       *flowcontrol.Controller
 	link       *traffic.Link
-	pushDelay  pushDelay
+	hub        *fanout.Hub
 	flusher    *flusher
-	sessions   sessionRegistry
 	chunks     *chunkCache
-	recent     *recentUpdates
 	metrics    *metrics
 
-	// unsubscribeMutex keeps thousands of ending sessions from queueing ahead of the feeds for their locks.
-	unsubscribeMutex sync.Mutex
-
 	// Indexed by shard index.
-	leases        []*lease
-	accountTables []*accountTable
-	groupTables   []*groupTable
+	leases []*lease
 
 	// inactiveSessions holds the sessions of unenrolled keys, which anybody can create.
 	inactiveSessions *lru.Cache[*session, struct{}]
@@ -87,7 +83,6 @@ type Gateway struct {
 	generation   atomic.Pointer[connectionGeneration]
 	isDraining   atomic.Bool
 	isIsolated   atomic.Bool
-	serialNumber atomic.Uint64
 	socketCount  atomic.Int64
 	inputBytes   atomic.Int64
 	sessionCount atomic.Int64
@@ -99,7 +94,6 @@ func Start(config Config) *Gateway {
 	g := &Gateway{
 		id: rand.Uint64(), router: config.Router, pacer: config.Pacer, layout: config.Router.Layout(), buildHello: config.BuildHello,
 		limits: config.Limits.WithDefaults(), link: config.Link,
-		sessions: sessionRegistry{sessions: map[sessionKey]*session{}},
 	}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.flow = flowcontrol.NewController(flowcontrol.Config{
@@ -107,48 +101,23 @@ func Start(config Config) *Gateway {
 	})
 	g.metrics, g.chunks, g.flusher = newMetrics(), newChunkCache(), newFlusher()
 	g.inactiveSessions, _ = lru.NewWithEvict(int(g.limits.MaxSessions/inactiveSessionDivisor)+1, g.displaceSession) // The size is positive.
-	g.recent = newRecentUpdates(maxRecentBytes)
 	g.generation.Store(newConnectionGeneration())
 	for _, id := range g.layout.ListShards(shard.KindAccount) {
 		l := &lease{gateway: g, id: id, wake: make(wakeSignal, 1), sessions: map[string][]*session{}}
-		table := &accountTable{topics: map[string][]*session{}}
-		g.leases, g.accountTables = append(g.leases, l), append(g.accountTables, table)
+		g.leases = append(g.leases, l)
 		g.goroutines.Go(func() { l.run(g.ctx) })
-		g.startFeed(&table.feed, id, table)
 	}
-	for _, id := range g.layout.ListShards(shard.KindGroup) {
-		table := newGroupTable()
-		g.groupTables = append(g.groupTables, table)
-		g.startFeed(&table.feed, id, table)
-	}
+	g.hub = fanout.StartHub(g.ctx, fanout.Config{
+		Router: g.router, ReadClock: readClock, MaxPushDelay: config.MaxPushDelay, CoreCount: config.CoreCount,
+		MaxMemberships: int(g.limits.MaxConnections) * membershipsPerConnection,
+		CacheBytes:     int(g.limits.MaxOutputBytes / 2), Retention: config.Retention,
+	})
+	g.goroutines.Go(g.hub.Wait)
 	g.goroutines.Go(func() { g.monitorIsolation(config.IsIsolated) })
 	g.goroutines.Go(func() { g.flusher.run(g.ctx) })
-	g.pushDelay.deviceInterval = min(devicePushInterval, config.MaxPushDelay)
 	g.goroutines.Go(func() { g.flow.Run(g.ctx) })
-	g.goroutines.Go(func() { g.pushDelay.run(g.ctx, config.MaxPushDelay) })
-	g.router.RegisterNodeHandler(servicepb.NodeMethodPush, g.handlePush)
 	g.router.RegisterNodeHandler(servicepb.NodeMethodRequestRenewal, g.handleRenewalRequest)
 	return g
-}
-
-func (g *Gateway) startFeed(f *feed, id shard.ID, table topicTable) {
-	f.gateway, f.id, f.table, f.wake = g, id, table, make(wakeSignal, 1)
-	g.goroutines.Go(func() { f.run(g.ctx) })
-}
-
-func (g *Gateway) getGroupTable(id []byte) *groupTable {
-	return g.groupTables[servicepb.LocateGroup(g.layout, id).Index()]
-}
-
-func (g *Gateway) handlePush(request shard.Request) {
-	id := shard.ID(findEncodedField(request.Payload, fieldPushShardID).varint)
-	switch {
-	case id.Index() >= g.layout.CountShards(id.Kind()):
-	case id.Kind() == shard.KindGroup:
-		g.groupTables[id.Index()].enqueuePush(request.Payload)
-	case id.Kind() == shard.KindAccount:
-		g.accountTables[id.Index()].enqueuePush(request.Payload)
-	}
 }
 
 func (g *Gateway) handleRenewalRequest(request shard.Request) {

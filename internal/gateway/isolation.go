@@ -28,8 +28,10 @@ func (g *Gateway) monitorIsolation(checkIsolation func() bool) {
 
 func (g *Gateway) announceIsolation() {
 	connections := map[*connection]bool{}
-	for _, s := range g.sessions.listSessions() {
-		connections[s.connection] = true
+	for _, l := range g.leases {
+		for _, s := range l.listSessions() {
+			connections[s.connection] = true
+		}
 	}
 	for c := range connections {
 		c.outbox.sendField(fieldIsolation, nil, nil)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	leasesession "korvel.example/korvel/internal/gateway/session"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -16,6 +17,7 @@ import (
 
 const (
 	renewalsPerTerm = 4
+	retryDelay      = 50 * time.Millisecond
 	// renewalTimeout bounds the time for which a request waits for an expired lease.
 	renewalTimeout = 3 * time.Second
 	// sessionGracePeriod is how long sessions outlive their lease. Ending them makes idle devices
@@ -23,10 +25,7 @@ const (
 	sessionGracePeriod = 6 * time.Second
 )
 
-var clockOrigin = time.Now()
-
-// readClock returns the monotonic time. Its offset puts the zero value in the distant past.
-func readClock() time.Duration { return time.Since(clockOrigin) + 1<<62 }
+func readClock() time.Duration { return leasesession.ReadClock() }
 
 // lease is this gateway's permission to serve the devices of one account shard.
 //
@@ -73,7 +72,10 @@ func (l *lease) registerSession(s *session) *session {
 func (l *lease) unregisterSession(s *session) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	removeFromIndex(l.sessions, s.user, s)
+	l.sessions[s.user] = slices.DeleteFunc(l.sessions[s.user], func(other *session) bool { return other == s })
+	if len(l.sessions[s.user]) == 0 {
+		delete(l.sessions, s.user)
+	}
 }
 
 // callWhenValid calls callback with nil if the lease is valid, and otherwise after the next renewal.
@@ -173,7 +175,7 @@ func (l *lease) applyRevocation(device *servicepb.RevokedDevice) {
 	for _, s := range sessions {
 		switch {
 		case !bytes.Equal(s.deviceKey, device.DeviceKey):
-			s.observeRevocations(device.RevocationCount, true)
+			s.ObserveRevocations(device.RevocationCount, true)
 		case device.AccountDeactivated:
 			s.endAndNotify(korvelv1.Errorf(korvelv1.Error_ACCOUNT_DEACTIVATED, "the account of user %q is deactivated", s.user))
 		default:
@@ -182,11 +184,14 @@ func (l *lease) applyRevocation(device *servicepb.RevokedDevice) {
 	}
 }
 
-func (l *lease) endAllSessions(cause *korvelv1.Error) {
+func (l *lease) listSessions() []*session {
 	l.mutex.Lock()
-	sessions := slices.Concat(slices.Collect(maps.Values(l.sessions))...)
-	l.mutex.Unlock()
-	for _, s := range sessions {
+	defer l.mutex.Unlock()
+	return slices.Concat(slices.Collect(maps.Values(l.sessions))...)
+}
+
+func (l *lease) endAllSessions(cause *korvelv1.Error) {
+	for _, s := range l.listSessions() {
 		s.endAndNotify(cause)
 	}
 }

@@ -9,8 +9,7 @@ import (
 )
 
 type metrics struct {
-	deliveries       prometheus.Counter
-	deferredPushes   prometheus.Counter
+	sentBytes        prometheus.Counter
 	isolations       prometheus.Counter
 	leaseFailures    prometheus.Counter
 	shedRequests     *prometheus.CounterVec
@@ -26,8 +25,7 @@ func newMetrics() *metrics {
 		return prometheus.CounterOpts{Name: metricPrefix + name, Help: help}
 	}
 	m := &metrics{
-		deliveries:     prometheus.NewCounter(describe("deliveries_total", "Group updates pushed, counted for each session.")),
-		deferredPushes: prometheus.NewCounter(describe("deferred_pushes_total", "Notifications that replaced pushes to a slow reader or under an expired lease.")),
+		sentBytes:      prometheus.NewCounter(describe("sent_bytes_total", "Bytes of the frames written to clients.")),
 		isolations:     prometheus.NewCounter(describe("isolations_total", "Times that the node told its clients to move because it did not hear most of its peers.")),
 		leaseFailures:  prometheus.NewCounter(describe("lease_failures_total", "Lease renewals that failed or timed out.")),
 		shedRequests:   prometheus.NewCounterVec(describe("shed_requests_total", "Requests refused as overload, by the limit reached."), []string{"limit"}),
@@ -57,13 +55,13 @@ func (g *Gateway) ListCollectors() []prometheus.Collector {
 		return prometheus.NewGaugeFunc(options, func() float64 { return float64(g.flow.GetPoolBytes(kind)) })
 	}
 	m := g.metrics
-	return []prometheus.Collector{
-		m.deliveries, m.deferredPushes, m.isolations, m.leaseFailures, m.shedRequests, m.failedRequests, m.durations,
+	return append(g.hub.ListCollectors(),
+		m.sentBytes, m.isolations, m.leaseFailures, m.shedRequests, m.failedRequests, m.durations,
 		newGauge("connections", "Open client connections.", &g.socketCount),
 		newGauge("input_bytes", "Partly received large frames.", &g.inputBytes),
 		newGauge("sessions", "Open device sessions.", &g.sessionCount),
 		newPoolGauge("request_bytes", "Cost of the ordinary requests in flight.", flowcontrol.Message),
 		newPoolGauge("subscription_bytes", "Cost of the subscriptions that wait for verification.", flowcontrol.Subscription),
 		newGauge("output_bytes", "Queued output of all connections.", &g.outputBytes),
-	}
+	)
 }

@@ -8,29 +8,29 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/servicepb"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/internal/wirefield"
 )
 
 const (
 	targetFrameBytes    = 64 << 10
 	maxFieldHeaderBytes = 6
-	// Above pushBacklogBytes of queued output, pushes are deferred.
-	pushBacklogBytes = 4 << 20
 	// Above responseBacklogBytes, no request is read. At maxBacklogBytes the connection is closed.
 	responseBacklogBytes = 16 << 20
 	maxBacklogBytes      = 64 << 20
-	// While the node's output budget is exhausted, the first two limits are divided by backlogDivisor.
+	// While the node's output budget is exhausted, the limit on responses is divided by backlogDivisor.
 	backlogDivisor      = 64
 	backlogPollInterval = 10 * time.Millisecond
 )
 
 // outbox is the bounded output queue of a connection. Its methods never block on the network. A
-// writer goroutine exists only while there is output.
+// writer goroutine exists only while there is output. It takes pushes from their queue only when it is
+// about to write them, so responses overtake them.
 type outbox struct {
 	connection *connection
 	byteCount  atomic.Int64 // queued or being written
-	isShared   atomic.Bool  // by several sessions
+	pushes     *fanout.Queue
 
 	mutex      sync.Mutex
 	fullFrames [][]byte
@@ -39,12 +39,10 @@ type outbox struct {
 	isClosed   bool
 	// flushTime is when the flusher starts a writer, or 0.
 	flushTime time.Duration
-	// nextPushTime is when the rate limit on one device's push writes permits the latest one.
-	nextPushTime time.Duration
-	// The pushes for a slow reader, or for sessions without a valid lease.
-	deferredGroups   map[groupID]*deferredGroup
-	deferredAccounts map[*session][]byte
-	nextDeferredTime time.Duration
+	credits   [len(pushQueues)]pushCredit
+	// chargedCredit and needsMemory belong to the running drainPushes.
+	chargedCredit *pushCredit
+	needsMemory   bool
 }
 
 // exceedsBacklog reports whether more than limit bytes are queued.
@@ -53,19 +51,13 @@ func (o *outbox) exceedsBacklog(limit int64) bool {
 	return byteCount > limit || byteCount > limit/backlogDivisor && gateway.outputBytes.Load() > gateway.limits.MaxOutputBytes
 }
 
-func (o *outbox) hasSpaceForPush(byteCount int) bool {
-	gateway := o.connection.gateway
-	return !o.exceedsBacklog(pushBacklogBytes) &&
-		(byteCount <= maxPushedRecordBytes || byteCount <= pushBacklogBytes && gateway.outputBytes.Load() < gateway.limits.MaxOutputBytes/2)
-}
-
 func (o *outbox) sendResponse(id uint64, response []byte) {
 	var buffer [16]byte
-	o.sendField(fieldResponses, response, appendVarintField(buffer[:0], fieldResponseID, id))
+	o.sendField(fieldResponses, response, wirefield.AppendVarint(buffer[:0], fieldResponseID, id))
 }
 
 func (o *outbox) sendError(id uint64, err error) {
-	o.sendResponse(id, encodeMessage(servicepb.NewErrorResponse(err)))
+	o.sendResponse(id, wirefield.EncodeMessage(servicepb.NewErrorResponse(err)))
 }
 
 // sendField queues one field of a ServerFrame and starts writing immediately.
@@ -102,7 +94,7 @@ func (o *outbox) appendField(number protowire.Number, body, suffix []byte) {
 	}
 	previousSize := len(o.frame)
 	o.frame = growFrame(o.frame, previousSize+len(body)+len(suffix)+maxFieldHeaderBytes)
-	o.frame = appendMessageField(o.frame, number, body, suffix)
+	o.frame = wirefield.AppendMessage(o.frame, number, body, suffix)
 	o.addBytes(len(o.frame) - previousSize)
 }
 
@@ -111,97 +103,21 @@ func (o *outbox) addBytes(count int) {
 	o.connection.gateway.outputBytes.Add(int64(count))
 }
 
-// pushGroupUpdate queues update for those of sessions that may be served at now (P6).
-func (o *outbox) pushGroupUpdate(update groupUpdate, sessions []*session, now time.Duration) {
-	var buffer [64]byte
-	sessionIDs, hasSpace := buffer[:0], o.hasSpaceForPush(len(update.encoded))
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	deferred := o.deferredGroups[update.id]
-	for _, s := range sessions {
-		if hasSpace && s.isServable(now) && !deferred.includesSession(s) {
-			sessionIDs = appendSessionID(sessionIDs, s)
-		} else {
-			o.deferUpdate(update, s)
-		}
-	}
-	if len(sessionIDs) > 0 {
-		o.appendField(fieldGroupUpdates, update.encoded, sessionIDs)
-	}
-	if len(sessionIDs) == 0 {
-		o.scheduleWriter(now, retryDelay)
-	} else if delay := o.selectPushDelay(update, now); delay > 0 {
-		o.scheduleWriter(now, delay)
-	} else {
-		o.startWriter()
-	}
-}
-
-// selectPushDelay returns how long update, which is queued, waits for further output.
-func (o *outbox) selectPushDelay(update groupUpdate, now time.Duration) time.Duration {
-	policy := &o.connection.gateway.pushDelay
-	delay := policy.getDelay()
-	if update.isUrgent || o.byteCount.Load() >= fullBatchBytes {
-		delay = min(delay, flushInterval)
-	}
-	if !o.isWriting && o.flushTime == 0 && !o.isShared.Load() {
-		o.nextPushTime = max(o.nextPushTime, now-pushBurstCount*policy.deviceInterval) + policy.deviceInterval
-	}
-	return max(delay, (o.nextPushTime - now).Truncate(flushInterval))
-}
-
-// resetPushLimit permits a new burst. A device that writes to groups would lose epoch races while its pushes wait.
-func (o *outbox) resetPushLimit() {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.nextPushTime = 0
-}
-
-// pushAccountUpdate queues update, whose encoding is encoded, if s may be served at now (P6).
-func (o *outbox) pushAccountUpdate(update *korvelv1.AccountUpdate, encoded []byte, s *session, now time.Duration) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	defer o.startWriter()
-	if !o.exceedsBacklog(pushBacklogBytes) && s.isServable(now) {
-		o.appendAccountUpdate(s, encoded)
-		return
-	}
-	if o.deferredAccounts == nil {
-		o.deferredAccounts = map[*session][]byte{}
-	}
-	head := update.CloneVT()
-	head.Records, head.Memberships, head.AfterMembershipVersion = nil, nil, head.MembershipVersion
-	o.deferredAccounts[s] = encodeMessage(head)
-}
-
-func (o *outbox) appendAccountUpdate(s *session, encoded []byte) {
-	delete(o.deferredAccounts, s)
-	o.appendField(fieldAccountUpdates, encoded, appendVarintField(nil, fieldAccountSessionIDs, uint64(s.id)))
-}
-
-// appendDeferred resumes the deferred pushes whose sessions may be served again.
-func (o *outbox) appendDeferred(now time.Duration) {
-	for s, encoded := range o.deferredAccounts {
-		if s.isServable(now) {
-			o.appendAccountUpdate(s, encoded)
-		} else if s.isEnded() {
-			delete(o.deferredAccounts, s)
-		}
-	}
-	for id, deferred := range o.deferredGroups {
-		if o.isResumable(deferred, now) {
-			o.resumeGroup(id, deferred, now)
-		}
-	}
-	if len(o.deferredGroups) == 0 {
-		o.deferredGroups = nil
-	}
-}
-
 func (o *outbox) startWriter() {
 	if !o.isWriting {
 		o.isWriting, o.flushTime = true, 0
 		go o.writeFrames()
+	}
+}
+
+// ScheduleWrite implements fanout.Connection.
+func (o *outbox) ScheduleWrite(now, delay time.Duration) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if delay > 0 {
+		o.scheduleWriter(now, delay)
+	} else {
+		o.startWriter()
 	}
 }
 
@@ -233,6 +149,7 @@ func (o *outbox) writeFrames() {
 			o.close()
 		}
 		o.addBytes(-len(frame))
+		o.connection.gateway.metrics.sentBytes.Add(float64(len(frame)))
 		releaseFrame(frame)
 	}
 }
@@ -241,21 +158,19 @@ func (o *outbox) writeFrames() {
 func (o *outbox) takeFrame() (frame []byte) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	hasDeferred := len(o.deferredGroups)+len(o.deferredAccounts) > 0 && !o.isClosed
-	if hasDeferred && !o.exceedsBacklog(pushBacklogBytes) && readClock() >= o.nextDeferredTime {
-		o.nextDeferredTime = readClock() + retryDelay
-		o.appendDeferred(readClock())
-	}
 	if len(o.fullFrames) > 0 {
 		frame, o.fullFrames[0] = o.fullFrames[0], nil
 		o.fullFrames = o.fullFrames[1:]
 		return frame
 	}
+	now := readClock()
+	needsRetry := o.drainPushes(now)
 	if frame, o.frame = o.frame, nil; frame != nil {
 		return frame
 	}
-	if o.isWriting = false; hasDeferred {
-		o.scheduleWriter(readClock(), retryDelay)
+	o.isWriting = false
+	if needsRetry {
+		o.scheduleWriter(now, fanout.RetryDelay)
 	}
 	return nil
 }
@@ -269,4 +184,5 @@ func (o *outbox) close() {
 		o.addBytes(-len(frame))
 	}
 	o.fullFrames, o.isClosed = nil, true
+	o.pushes.Close()
 }

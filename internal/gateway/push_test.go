@@ -9,16 +9,57 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"korvel.example/korvel/internal/push"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/shardtest"
 )
 
 func (s *testSession) expectPushes(head uint64, sequences ...uint64) {
 	s.t.Helper()
-	time.Sleep(2 * streamPollInterval)
+	time.Sleep(2 * push.ReadTimeout)
 	if pushes := s.getPushes(); pushes.head != head || !slices.Equal(pushes.sequences, sequences) {
 		s.t.Fatalf("%s has head %d and records %v, expected %d and %v", s.user, pushes.head, pushes.sequences, head, sequences)
 	}
+}
+
+var testGroupShard = servicepb.LocateGroup(testLayout, testGroup[:])
+
+// readMetric returns the value of a counter or gauge of g.
+func readMetric(t testing.TB, g *Gateway, name string) int {
+	t.Helper()
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(g.ListCollectors()...)
+	families, err := registry.Gather()
+	for _, family := range families {
+		if metric := family.Metric[0]; family.GetName() == metricPrefix+name {
+			return int(metric.GetCounter().GetValue() + metric.GetGauge().GetValue())
+		}
+	}
+	t.Fatalf("metric %s is absent: %v", name, err)
+	return 0
+}
+
+func expectMetric(t testing.TB, g *Gateway, name string, expected int) {
+	t.Helper()
+	if value := readMetric(t, g, name); value != expected {
+		t.Errorf("%s is %d, expected %d", name, value, expected)
+	}
+}
+
+// holdStreams blocks further reads of all streams until release is called.
+func (b *backend) holdStreams() (release func()) {
+	released := make(chan struct{})
+	b.SetInterceptor(func(_ shard.ID, method shard.Method, _ []byte) shardtest.Fault {
+		if method == servicepb.MethodReadStream {
+			<-released
+		}
+		return shardtest.NoFault
+	})
+	time.Sleep(2 * push.ReadTimeout)
+	return func() { close(released) }
 }
 
 func TestOnlyMembersReceiveRecords(t *testing.T) {
@@ -29,8 +70,9 @@ func TestOnlyMembersReceiveRecords(t *testing.T) {
 		member.expectCode(buildSubscribe(testGroup), codeSuccess)
 		b.appendRecord(testGroup, nil, nil, []string{"removed"})
 		b.appendRecord(testGroup, nil, nil, nil)
-		b.appendRecord(testGroup, make([]byte, maxPushedRecordBytes), nil, nil)
-		member.expectPushes(4, 2, 3)
+		b.appendRecord(testGroup, make([]byte, servicepb.MaxPushedRecordBytes/2), nil, nil)
+		b.appendRecord(testGroup, make([]byte, servicepb.MaxPushedRecordBytes), nil, nil)
+		member.expectPushes(5, 2, 3, 4)
 		removed.expectPushes(2, 2)
 		outsider.expectPushes(0)
 		client.openSession("removed", testGroup).expectPushes(2)
@@ -42,17 +84,12 @@ func TestLostRemovalIsDetected(t *testing.T) {
 		b.appendRecord(testGroup, nil, []string{"member", "removed"}, nil)
 		client := connectClient(t, g)
 		member, removed := client.openSession("member", testGroup), client.openSession("removed", testGroup)
-		b.interceptPush.Store(new(func(func()) {}))
-		b.appendRecord(testGroup, nil, nil, []string{"removed"})
-		b.interceptPush.Store(nil)
+		b.mutex.Lock()
+		b.applyRecord(testGroup, nil, nil, []string{"removed"}) // is not published
+		b.mutex.Unlock()
 		b.appendRecord(testGroup, nil, nil, nil)
-		member.expectPushes(3)
+		member.expectPushes(3, 2, 3)
 		removed.expectPushes(2)
-
-		b.interceptPush.Store(new(func(func()) {}))
-		b.appendRecord(testGroup, nil, nil, nil) // no later record exposes this loss
-		b.interceptPush.Store(nil)
-		member.expectPushes(4)
 	})
 }
 
@@ -80,19 +117,19 @@ func TestSubscriptionsSurviveLeaderChange(t *testing.T) {
 		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
 		s := connectClient(t, g).openSession("kofi", testGroup)
 		for _, id := range testLayout.ListShards(shard.KindAccount, shard.KindGroup) {
-			b.ChangeLeader(id)
+			b.changeLeader(id, false)
 		}
 		waitUntil(t, "the account's head is pushed", func() bool { return s.getPushes().accountUpdateCount > 0 })
-		time.Sleep(streamPollInterval)
+		time.Sleep(push.ReadTimeout)
 		b.appendRecord(testGroup, nil, nil, nil)
 		s.expectPushes(2, 2)
 	})
 }
 
 // createGroupsOfOneShard creates groups of the user kofi on the shard of testGroup.
-func createGroupsOfOneShard(b *backend, g *Gateway, count int) (ids []groupID) {
+func createGroupsOfOneShard(b *backend, count int) (ids []groupID) {
 	for selectGroup := newGroupGenerator(); len(ids) < count; {
-		if id := selectGroup(); g.getGroupTable(id[:]) == g.getGroupTable(testGroup[:]) {
+		if id := selectGroup(); servicepb.LocateGroup(testLayout, id[:]) == testGroupShard {
 			ids = append(ids, id)
 			b.appendRecord(id, nil, []string{"kofi"}, nil)
 		}
@@ -100,43 +137,42 @@ func createGroupsOfOneShard(b *backend, g *Gateway, count int) (ids []groupID) {
 	return ids
 }
 
-// The new stream carries pushes before the gateway has compared all heads, which takes several requests.
 func TestRecordsMissedInLeaderChangeArePushed(t *testing.T) {
-	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
-		b.returnsMissedRecords = true
-		ids := createGroupsOfOneShard(b, g, 3*maxBatchSize)
-		s := connectClient(t, g).openSession("kofi", ids...)
-		b.appendRecord(ids[0], nil, nil, nil)
-		s.expectPushes(2, 2)
-		b.interceptReply.Store(new(func(request shard.Request, send func()) {
-			if heads := new(servicepb.HeadsRequest); request.Method == servicepb.MethodGetHeads && heads.UnmarshalVT(request.Payload) == nil && heads.CountTopics() >= maxBatchSize {
-				b.appendRecord(groupID(heads.GroupIds), nil, nil, nil)
+	const groupCount = 9000
+	for hasRestarted, expectedQueryCount := range map[bool]int{false: groupCount, true: 2 * groupCount} {
+		runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+			ids := createGroupsOfOneShard(b, groupCount)
+			s := connectClient(t, g).openSession("kofi", ids...)
+			release := b.holdStreams()
+			for index, id := range ids {
+				if index == groupCount/2 {
+					b.changeLeader(testGroupShard, hasRestarted)
+				}
+				b.appendRecord(id, nil, nil, nil)
 			}
-			time.AfterFunc(time.Millisecond, send)
-		}))
-		b.ChangeLeader(servicepb.LocateGroup(testLayout, testGroup[:]))
-		for _, id := range ids {
-			b.appendRecord(id, nil, nil, nil)
-		}
-		time.Sleep(4 * streamPollInterval)
-		if count, expected := len(s.getPushes().sequences), 1+len(ids)+3; count != expected {
-			t.Fatalf("the session received %d records, expected %d", count, expected)
-		}
-	})
+			release()
+			time.Sleep(4 * push.ReadTimeout)
+			if count := len(s.getPushes().sequences); count != groupCount {
+				t.Errorf("hasRestarted=%t: the session received %d records, expected %d", hasRestarted, count, groupCount)
+			}
+			expectMetric(t, g, "membership_queries_total", expectedQueryCount)
+		})
+	}
 }
 
-func TestSubscriptionThatOvertakesAPushCausesNoFetch(t *testing.T) {
+func TestSubscriptionThatOvertakesTheStreamCausesNoFetch(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
-		b.returnsMissedRecords = true
-		b.appendRecord(testGroup, nil, []string{"kofi", "ama"}, nil)
+		b.appendRecord(testGroup, nil, []string{"kofi", "ama", "yaw"}, nil)
 		s := connectClient(t, g).openSession("kofi", testGroup)
-		b.interceptPush.Store(new(func(send func()) { time.AfterFunc(streamPollInterval/2, send) }))
+		removed, second := s.openSession("ama"), s.openSession("yaw")
+		release := b.holdStreams()
 		b.appendRecord(testGroup, nil, nil, nil)
-		connectClient(t, g).openSession("ama", testGroup)
-		s.expectPushes(2, 2)
-
 		b.appendRecord(testGroup, nil, nil, []string{"ama"})
-		removed, second := s.openSession("ama", testGroup), s.openSession("kofi", testGroup)
+		removed.sendRequest(buildSubscribe(testGroup))
+		second.sendRequest(buildSubscribe(testGroup))
+		synctest.Wait()
+		release()
+		second.expectPushes(3)
 		b.appendRecord(testGroup, nil, nil, nil)
 		s.expectPushes(4, 2, 3, 4)
 		removed.expectPushes(3)
@@ -144,22 +180,89 @@ func TestSubscriptionThatOvertakesAPushCausesNoFetch(t *testing.T) {
 	})
 }
 
+// The gateway falls behind by more than the leader keeps of the records, so it reads them once.
+func TestLaggingGatewayReadsEachRecordOnce(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		const recordCount, recordBytes, sessionCount = 200, 40 << 10, 10
+		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
+		var sessions []*testSession
+		for range sessionCount {
+			sessions = append(sessions, connectClient(t, g).openSession("kofi", testGroup))
+		}
+		release := b.holdStreams()
+		var sequences []uint64
+		for range recordCount {
+			sequences = append(sequences, b.appendRecord(testGroup, make([]byte, recordBytes), nil, nil))
+		}
+		release()
+		for _, s := range sessions {
+			s.expectPushes(recordCount+1, sequences...)
+		}
+		if count := readMetric(t, g, "record_reads_total"); count == 0 || count > recordCount/8 {
+			t.Errorf("the gateway made %d reads of 8 records, expected 1 to %d", count, recordCount/8)
+		}
+	})
+}
+
+func TestSlowReaderIsServedFromTheCache(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		const recordCount, recordBytes = 500, 32 << 10
+		b.appendRecord(testGroup, nil, []string{"slow", "fast"}, nil)
+		slow, fast := connectClient(t, g).openSession("slow", testGroup), connectClient(t, g).openSession("fast", testGroup)
+		slow.pauseReading()
+		var sequences []uint64
+		for range recordCount {
+			sequences = append(sequences, b.appendRecord(testGroup, make([]byte, recordBytes), nil, nil))
+			time.Sleep(10 * time.Millisecond)
+		}
+		if queued := g.outputBytes.Load(); queued > 2*recordBytes || len(fast.getPushes().sequences) != recordCount {
+			t.Fatalf("%d bytes are queued and the fast reader has %d records", queued, len(fast.getPushes().sequences))
+		}
+		slow.bytesPerSecond.Store(recordCount * recordBytes * 2)
+		id := slow.sendRequest(buildPing())
+		slow.resumeReading()
+		slow.expectResponseCode(id, codeSuccess)
+		if count := len(slow.getPushes().sequences); count > 4 {
+			t.Errorf("a response waited behind %d records", count)
+		}
+		slow.expectPushes(recordCount+1, sequences...)
+		expectMetric(t, g, "record_reads_total", 0)
+	})
+}
+
 func TestBlockedReadersDoNotDelayBatchedPushes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const delay = 5 * flushInterval
 		b := newBackend(t)
-		g := b.startGateway(t, Config{})
-		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
-		for range 10 {
-			connectClient(t, g).openSession("kofi", testGroup).pauseReading()
+		g := b.startGateway(t, Config{MaxPushDelay: delay, CoreCount: 1})
+		busyGroup := buildGroupID(2)
+		b.appendRecord(testGroup, nil, []string{"kofi", "quiet"}, nil)
+		b.appendRecord(busyGroup, nil, []string{"kofi"}, nil)
+		var sessions []*testSession
+		for range 11 {
+			sessions = append(sessions, connectClient(t, g).openSession("kofi", testGroup, busyGroup))
 		}
-		reader := connectClient(t, g).openSession("kofi", testGroup)
-		g.pushDelay.current.Store(int64(delay))
+		reader, quiet := sessions[10], connectClient(t, g).openSession("quiet", testGroup)
+		// These records saturate the node, and make the connections of kofi busy.
+		const busyCount = 400
+		for range busyCount {
+			b.appendRecord(busyGroup, nil, nil, nil)
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(delay)
+		synctest.Wait()
+		for _, s := range sessions[:10] {
+			s.pauseReading()
+		}
 		b.appendRecord(testGroup, nil, nil, nil)
-		time.Sleep(delay - 2*flushInterval)
-		earlyCount := len(reader.getPushes().sequences)
-		time.Sleep(4 * flushInterval)
-		if count := len(reader.getPushes().sequences); earlyCount != 0 || count != 1 {
+		time.Sleep(flushInterval)
+		synctest.Wait()
+		if len(quiet.getPushes().sequences) != 1 {
+			t.Error("the push to a quiet connection waited for more than one tick")
+		}
+		earlyCount := len(reader.getPushes().sequences) - busyCount
+		time.Sleep(delay + flushInterval)
+		if count := len(reader.getPushes().sequences) - busyCount; earlyCount != 0 || count != 1 {
 			t.Fatalf("the reader had %d records before the delay and %d after it, expected 0 and 1", earlyCount, count)
 		}
 	})
@@ -168,6 +271,7 @@ func TestBlockedReadersDoNotDelayBatchedPushes(t *testing.T) {
 func TestOnlySustainedPushesToOneDeviceAreBatched(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const recordCount, recordInterval = 200, flushInterval
+		const pushBurstCount, devicePushInterval = 20, 50 * time.Millisecond
 		b := newBackend(t)
 		g := b.startGateway(t, Config{MaxPushDelay: devicePushInterval})
 		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
@@ -197,24 +301,6 @@ func TestOnlySustainedPushesToOneDeviceAreBatched(t *testing.T) {
 	})
 }
 
-func TestSlowReaderGetsNotification(t *testing.T) {
-	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
-		const recordCount, recordBytes = 500, 32 << 10
-		b.appendRecord(testGroup, nil, []string{"slow", "fast"}, nil)
-		slow, fast := connectClient(t, g).openSession("slow", testGroup), connectClient(t, g).openSession("fast", testGroup)
-		slow.pauseReading()
-		for range recordCount {
-			b.appendRecord(testGroup, make([]byte, recordBytes), nil, nil)
-			time.Sleep(10 * time.Millisecond)
-		}
-		if queued := g.outputBytes.Load(); queued > pushBacklogBytes+2*recordBytes || len(fast.getPushes().sequences) != recordCount {
-			t.Fatalf("%d bytes are queued and the fast reader has %d records", queued, len(fast.getPushes().sequences))
-		}
-		slow.resumeReading()
-		waitUntil(t, "the slow reader knows the head", func() bool { return slow.getPushes().head == recordCount+1 })
-	})
-}
-
 func TestDisconnectReleasesAllState(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
@@ -223,26 +309,28 @@ func TestDisconnectReleasesAllState(t *testing.T) {
 			t.Fatal("IsOnline is false for a user with a session")
 		}
 		s.disconnect()
-		time.Sleep(2 * streamPollInterval)
-		for _, id := range testLayout.ListShards(shard.KindAccount, shard.KindGroup) {
-			service := b.publisher.lockService(id)
-			if len(service.topics.masks) > 0 {
-				t.Errorf("shard %s still has %d topics", id, len(service.topics.masks))
-			}
-			service.mutex.Unlock()
+		time.Sleep(2 * push.ReadTimeout)
+		if b.publisher.IsOnline(servicepb.LocateAccount(testLayout, "kofi"), "kofi") {
+			t.Error("IsOnline is true for a user without a session")
 		}
+		time.Sleep(2 * time.Minute)
+		expectMetric(t, g, "memberships", 0)
+		b.SetInterceptor(func(id shard.ID, method shard.Method, _ []byte) shardtest.Fault {
+			t.Errorf("the idle gateway called method %d of shard %s", method, id)
+			return shardtest.NoFault
+		})
+		time.Sleep(2 * push.ReadTimeout)
 		if counters := [...]int64{g.sessionCount.Load(), g.outputBytes.Load(), g.flow.CountBytes()}; counters != [3]int64{} {
 			t.Errorf("sessions, output bytes and request bytes are %v, expected zeros", counters)
 		}
 	})
 }
 
-// Pushes are lost and reordered, replies are late and leaders change, while members come and go.
+// Requests of streams are lost and repeated, replies are late and leaders change, while members come and go.
 func TestPushUnderRandomFaults(t *testing.T) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
-				b.returnsMissedRecords = seed >= 40
 				injectRandomFaults(b, seed)
 				checkRandomHistory(t, b, connectClient(t, g), rand.New(rand.NewPCG(seed, 2)))
 			})
@@ -259,13 +347,12 @@ func injectRandomFaults(b *backend, seed uint64) {
 		return time.Duration(random.IntN(20)) * time.Millisecond
 	}
 	b.interceptReply.Store(new(func(_ shard.Request, send func()) { time.AfterFunc(drawDelay(), send) }))
-	b.interceptPush.Store(new(func(send func()) {
-		if delay := drawDelay(); delay < 18*time.Millisecond {
-			send()
-		} else if delay < 19*time.Millisecond {
-			time.AfterFunc(drawDelay(), send)
+	b.SetInterceptor(func(id shard.ID, _ shard.Method, _ []byte) shardtest.Fault {
+		if fault := shardtest.Fault(drawDelay().Milliseconds()); fault <= shardtest.DuplicateRequest && id.Kind() == shard.KindGroup {
+			return fault
 		}
-	}))
+		return shardtest.NoFault
+	})
 }
 
 func checkRandomHistory(t *testing.T, b *backend, client *testClient, random *rand.Rand) {
@@ -279,7 +366,7 @@ func checkRandomHistory(t *testing.T, b *backend, client *testClient, random *ra
 		subject, action := sessions[random.IntN(len(sessions))], random.IntN(50)
 		switch {
 		case action == 0:
-			b.ChangeLeader(servicepb.LocateGroup(testLayout, testGroup[:]))
+			b.changeLeader(testGroupShard, random.IntN(2) == 0)
 		case action < 12 && isMember[subject]:
 			removed = []string{subject.user}
 		case action < 12:
@@ -297,7 +384,7 @@ func checkRandomHistory(t *testing.T, b *backend, client *testClient, random *ra
 		}
 		time.Sleep(time.Duration(random.IntN(8)) * time.Millisecond)
 	}
-	time.Sleep(10 * streamPollInterval)
+	time.Sleep(10 * push.ReadTimeout)
 	for s, sequences := range readable {
 		pushes := s.getPushes()
 		if expected := slices.Max(sequences); pushes.head != expected {
@@ -305,7 +392,8 @@ func checkRandomHistory(t *testing.T, b *backend, client *testClient, random *ra
 		}
 		for index, sequence := range pushes.sequences {
 			if !slices.Contains(sequences, sequence) || index > 0 && sequence <= pushes.sequences[index-1] {
-				t.Errorf("%s received record %d out of order or outside its memberships", s.user, sequence)
+				t.Errorf("%s received record %d out of order or outside its memberships: %v", s.user, sequence,
+					pushes.sequences[max(0, index-4):min(len(pushes.sequences), index+4)])
 			}
 		}
 	}

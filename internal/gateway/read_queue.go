@@ -7,7 +7,7 @@ import (
 
 const (
 	// readBacklogBytes bounds the queued output of a connection plus the expected responses of its
-	// reads. It is below pushBacklogBytes, so reads do not displace pushes.
+	// reads.
 	readBacklogBytes = 2 << 20
 	// The expected size of a response is a moving average over about responseSampleCount reads.
 	initialResponseBytes, minResponseBytes, responseSampleCount = 128 << 10, 2 << 10, 8

@@ -8,10 +8,10 @@ import (
 	"github.com/klauspost/compress/snappy"
 
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// recordAuthor is the user of every record of the backend.
 const recordAuthor = "author"
 
 func TestOwnCommitsAreAnnouncedDuringARevocation(t *testing.T) {
@@ -24,11 +24,9 @@ func TestOwnCommitsAreAnnouncedDuringARevocation(t *testing.T) {
 				b.publisher.PublishAccountUpdate(servicepb.LocateAccount(testLayout, user), user, update)
 			}
 			synctest.Wait()
-			b.recordCount = recordsPerCommit - 1 // a commit, then a message
-			for range 2 {
-				b.appendRecord(testGroup, nil, nil, nil)
-				synctest.Wait()
-			}
+			b.appendRefresh(testGroup, recordAuthor)
+			b.appendRecord(testGroup, nil, nil, nil)
+			synctest.Wait()
 		}
 		author.expectPushes(5, 3, 4, 5)
 		member.expectPushes(5, 2, 3, 4, 5)
@@ -38,14 +36,14 @@ func TestOwnCommitsAreAnnouncedDuringARevocation(t *testing.T) {
 func encodeCompressedPing(paddingBytes int) []byte {
 	ping := buildPing()
 	ping.Id, ping.GroupId = 1, make([]byte, paddingBytes)
-	return snappy.Encode(nil, encodeMessage(&korvelv1.ClientFrame{Requests: []*korvelv1.Request{ping}}))
+	return snappy.Encode(nil, wirefield.EncodeMessage(&korvelv1.ClientFrame{Requests: []*korvelv1.Request{ping}}))
 }
 
 func TestCompressedRequests(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, _ *backend, g *Gateway) {
 		sendCompressed := func(compressed []byte) *testClient {
 			client := connectClient(t, g)
-			client.input <- encodeMessage(&korvelv1.ClientFrame{CompressedRequests: compressed})
+			client.input <- wirefield.EncodeMessage(&korvelv1.ClientFrame{CompressedRequests: compressed})
 			return client
 		}
 		valid := encodeCompressedPing(0)

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"korvel.example/korvel/internal/gateway/flowcontrol"
+	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -88,7 +89,7 @@ var requestKinds = indexRequestKinds([]requestKind{
 func indexRequestKinds(kinds []requestKind) (byNumber [64]*requestKind) {
 	for _, kind := range kinds {
 		kind.maxBytes = cmp.Or(kind.maxBytes, smallRequestBytes)
-		byNumber[findField(&korvelv1.Request{}, kind.name)] = &kind
+		byNumber[wirefield.FindNumber(&korvelv1.Request{}, kind.name)] = &kind
 	}
 	return byNumber
 }

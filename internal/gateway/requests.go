@@ -7,6 +7,7 @@ import (
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -63,7 +64,7 @@ func (s *session) forwardRequest(r request, finish func(responseBytes int)) *kor
 		return refusal
 	}
 	// Copying the request releases its frame. The caller is appended once it is authenticated.
-	call.encoded = appendMessageField(make([]byte, 0, len(r.encoded)+len(s.user)+64), fieldDeviceRequest, r.encoded, nil)
+	call.encoded = wirefield.AppendMessage(make([]byte, 0, len(r.encoded)+len(s.user)+64), fieldDeviceRequest, r.encoded, nil)
 	call.ticket.Submit(call)
 	return nil
 }
@@ -71,7 +72,7 @@ func (s *session) forwardRequest(r request, finish func(responseBytes int)) *kor
 // selectFlowKind limits the priority of a session without a pending revocation to a few small requests.
 func (s *session) selectFlowKind(r request) flowcontrol.Kind {
 	isFirstStep := r.kind.hasPriority && len(r.encoded) <= mediumRequestBytes && s.usage.IsWithinFairShare(flowcontrol.Revocation)
-	isRefreshStep := r.kind.flowKind != flowcontrol.Message && r.kind.flowKind != flowcontrol.LongPoll && s.isRefreshing()
+	isRefreshStep := r.kind.flowKind != flowcontrol.Message && r.kind.flowKind != flowcontrol.LongPoll && s.IsRefreshing()
 	if isFirstStep || isRefreshStep {
 		return flowcontrol.Revocation
 	}
@@ -80,7 +81,7 @@ func (s *session) selectFlowKind(r request) flowcontrol.Kind {
 
 // StartRequest implements flowcontrol.Handler. It sends c once its session is servable.
 func (c *forwardedCall) StartRequest() {
-	if s := c.session; s.isOpen.Load() && s.isServable(readClock()) {
+	if s := c.session; s.isOpen.Load() && s.IsServable(readClock()) {
 		c.start(nil)
 	} else {
 		s.callWhenServable(c.start)
@@ -122,7 +123,7 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 		c.fail(refusal)
 		return
 	}
-	payload := appendMessageField(c.encoded, fieldCaller, encodeMessage(s.buildCaller()), nil)
+	payload := wirefield.AppendMessage(c.encoded, fieldCaller, wirefield.EncodeMessage(s.buildCaller()), nil)
 	c.encoded = nil
 	// The gateway's context keeps the ticket until the shard answers, even if the client disconnects.
 	g := s.connection.gateway
@@ -171,7 +172,7 @@ func (c *forwardedCall) handleReply(response []byte, err error) {
 	}
 }
 
-var fieldErrorMissed = findField(&korvelv1.Error{}, "missed")
+var fieldErrorMissed = wirefield.FindNumber(&korvelv1.Error{}, "missed")
 
 func hasMissedRecords(response []byte) bool {
 	return findEncodedField(findEncodedField(response, fieldResponseError).bytes, fieldErrorMissed).isBytes
@@ -187,7 +188,7 @@ func (c *forwardedCall) fail(refusal *korvelv1.Error) {
 }
 
 func (c *forwardedCall) refuse(refusal *korvelv1.Error) {
-	c.respond(encodeMessage(servicepb.NewErrorResponse(refusal)))
+	c.respond(wirefield.EncodeMessage(servicepb.NewErrorResponse(refusal)))
 }
 
 func (c *forwardedCall) respond(response []byte) {

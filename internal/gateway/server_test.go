@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"korvel.example/korvel/internal/pki"
+	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -103,7 +104,7 @@ func (c *networkClient) openSessions(groupsOfUser map[string][]groupID) error {
 
 // callAll sends requests in one frame and returns the first refusal.
 func (c *networkClient) callAll(requests ...*korvelv1.Request) error {
-	err := c.writeFrame(encodeMessage(&korvelv1.ClientFrame{Requests: requests}))
+	err := c.writeFrame(wirefield.EncodeMessage(&korvelv1.ClientFrame{Requests: requests}))
 	for pendingCount := len(requests); pendingCount > 0 && err == nil; {
 		var frame korvelv1.ServerFrame
 		err = c.readFrame(&frame)

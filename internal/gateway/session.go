@@ -2,14 +2,15 @@ package gateway
 
 import (
 	"crypto/ed25519"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
+	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/gateway/flowcontrol"
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -26,22 +27,18 @@ type session struct {
 	id         uint32
 	isActive   atomic.Bool // valid once isOpen is set
 	isOpen     atomic.Bool
-	key        sessionKey
+	subscriber *fanout.Subscriber
 	user       string
 	deviceKey  []byte
 	// organization is that of the account. It is valid once isActive is true.
 	organization string
-	// notificationsOnly is AuthenticateRequest.notifications_only.
-	notificationsOnly bool
 
-	revocationCount   atomic.Uint64
-	priorityExpiry    atomic.Int64 // in readClock time; 0 if no revocation is pending
-	subscriptionCount atomic.Int32 // includes queued subscriptions
-	usage             flowcontrol.Usage
+	revocationCount atomic.Uint64
+	priorityExpiry  atomic.Int64 // in readClock time; 0 if no revocation is pending
+	usage           flowcontrol.Usage
 
 	mutex   sync.Mutex
 	waiters []func(*korvelv1.Error) // pipelined behind the authentication
-	topics  []groupID
 }
 
 func verifyAuthentication(challenge []byte, input *korvelv1.AuthenticateRequest) *korvelv1.Error {
@@ -73,7 +70,7 @@ func (s *session) open(finish func(*korvelv1.AuthenticateResponse, error)) {
 				finish(nil, err)
 				return
 			}
-			s.observeRevocations(state.RevocationCount, true)
+			s.ObserveRevocations(state.RevocationCount, true)
 			s.organization = state.Organization
 			response := &korvelv1.AuthenticateResponse{
 				State: state.State, RevocationCount: state.RevocationCount, UnixMs: time.Now().UnixMilli(),
@@ -83,7 +80,7 @@ func (s *session) open(finish func(*korvelv1.AuthenticateResponse, error)) {
 				finish(response, nil)
 				return
 			}
-			gateway.accountTables[s.lease.id.Index()].subscribe(s, func(err error) { finish(response, err) })
+			s.subscriber.FollowAccount(func(err error) { finish(response, err) })
 		})
 	})
 }
@@ -121,15 +118,15 @@ func (s *session) buildCaller() *servicepb.Caller {
 
 func (s *session) isEnded() bool { return s.endCause.Load() != nil }
 
-// isServable enforces P6. It reads the lease before the session, the reverse of lease.renew's writes.
-func (s *session) isServable(now time.Duration) bool { return s.lease.isValid(now) && !s.isEnded() }
+// IsServable enforces P6. It reads the lease before the session, the reverse of lease.renew's writes.
+func (s *session) IsServable(now time.Duration) bool { return s.lease.isValid(now) && !s.isEnded() }
 
 // callWhenServable calls callback with nil once s is authenticated and servable, or with the refusal.
 func (s *session) callWhenServable(callback func(*korvelv1.Error)) {
 	if !s.isOpen.Load() && s.addWaiter(callback) {
 		return
 	}
-	if s.isServable(readClock()) {
+	if s.IsServable(readClock()) {
 		callback(nil)
 		return
 	}
@@ -156,9 +153,9 @@ func (s *session) addWaiter(callback func(*korvelv1.Error)) bool {
 	return true
 }
 
-// observeRevocations records the account's revocation count, and whether a revocation is not done.
+// ObserveRevocations records the account's revocation count, and whether a revocation is not done.
 // Grants, pushes and responses overtake each other, so it ignores an older count.
-func (s *session) observeRevocations(count uint64, isPending bool) {
+func (s *session) ObserveRevocations(count uint64, isPending bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch known := s.revocationCount.Load(); {
@@ -168,6 +165,7 @@ func (s *session) observeRevocations(count uint64, isPending bool) {
 		s.priorityExpiry.Store(0)
 	case count > known:
 		s.priorityExpiry.Store(int64(readClock() + refreshPriorityDuration))
+		go s.subscriber.PushHeldCommits()
 	}
 	s.revocationCount.Store(count)
 }
@@ -175,37 +173,18 @@ func (s *session) observeRevocations(count uint64, isPending bool) {
 // observeResponse gives s priority before its device learns of a revocation from response.
 func (s *session) observeResponse(response []byte) {
 	update := findEncodedField(response, fieldResponseAccount).bytes
-	s.observeRevocations(findEncodedField(update, fieldRevocationCount).varint, true)
+	s.ObserveRevocations(findEncodedField(update, fieldRevocationCount).varint, true)
 }
 
-func (s *session) isRefreshing() bool {
+func (s *session) IsRefreshing() bool {
 	expiry := s.priorityExpiry.Load()
 	return expiry != 0 && int64(readClock()) < expiry
-}
-
-// addTopic records a subscription unless s has ended.
-func (s *session) addTopic(id groupID) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isEnded() {
-		return false
-	}
-	s.topics = append(slices.Grow(s.topics, max(0, int(s.subscriptionCount.Load())-len(s.topics))), id)
-	return true
-}
-
-func (s *session) removeTopic(id groupID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if index := slices.Index(s.topics, id); index >= 0 {
-		s.topics = slices.Delete(s.topics, index, index+1)
-	}
 }
 
 // endAndNotify ends s and sends the client a SessionEnd.
 func (s *session) endAndNotify(cause *korvelv1.Error) {
 	if s.end(cause) {
-		s.connection.outbox.sendField(fieldSessionEnds, encodeMessage(&korvelv1.SessionEnd{SessionId: s.id, Error: cause}), nil)
+		s.connection.outbox.sendField(fieldSessionEnds, wirefield.EncodeMessage(&korvelv1.SessionEnd{SessionId: s.id, Error: cause}), nil)
 	}
 }
 
@@ -214,24 +193,14 @@ func (s *session) end(cause *korvelv1.Error) bool {
 	if !s.endCause.CompareAndSwap(nil, cause) {
 		return false
 	}
-	s.mutex.Lock()
-	topics := s.topics
-	s.topics = nil
 	gateway := s.connection.gateway
-	s.mutex.Unlock()
 	gateway.inactiveSessions.Remove(s)
 	gateway.sessionCount.Add(-1)
 	s.connection.sessionCount.Add(-1)
-	gateway.sessions.removeSession(s)
 	s.lease.unregisterSession(s)
 	go func() {
 		s.releaseWaiters()
-		gateway.accountTables[s.lease.id.Index()].unsubscribe(s)
-		gateway.unsubscribeMutex.Lock()
-		defer gateway.unsubscribeMutex.Unlock()
-		for _, id := range topics {
-			gateway.getGroupTable(id[:]).unsubscribe(s, id)
-		}
+		s.subscriber.Close()
 	}()
 	return true
 }

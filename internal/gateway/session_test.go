@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -79,7 +80,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 func TestRequestWithTwoBodiesEndsConnection(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, _ *backend, g *Gateway) {
 		client := connectClient(t, g)
-		client.input <- appendMessageField(nil, fieldRequests, encodeMessage(buildPing()), encodeMessage(buildFetch(testGroup)))
+		client.input <- wirefield.AppendMessage(nil, fieldRequests, wirefield.EncodeMessage(buildPing()), wirefield.EncodeMessage(buildFetch(testGroup)))
 		if err := <-client.serveError; !errors.Is(err, errMalformedFrame) {
 			t.Fatalf("the stream ended with %v, expected errMalformedFrame", err)
 		}
@@ -87,8 +88,8 @@ func TestRequestWithTwoBodiesEndsConnection(t *testing.T) {
 }
 
 func FuzzParseRequestAgreesWithDecoder(f *testing.F) {
-	f.Add(encodeMessage(buildSend(testGroup, 3)))
-	f.Add(slices.Concat(encodeMessage(buildFetch(testGroup)), encodeMessage(&korvelv1.Request{Id: 7, GroupId: []byte("other")})))
+	f.Add(wirefield.EncodeMessage(buildSend(testGroup, 3)))
+	f.Add(slices.Concat(wirefield.EncodeMessage(buildFetch(testGroup)), wirefield.EncodeMessage(&korvelv1.Request{Id: 7, GroupId: []byte("other")})))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		parsed, err := parseRequest(encoded)
 		var decoded korvelv1.Request

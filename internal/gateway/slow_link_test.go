@@ -16,7 +16,6 @@ const slowLinkBytesPerSecond = 4 << 20
 func TestSlowSharedConnectionReceivesEachRecordOnce(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 		const lastSequence, removalSequence, recordBytes = 600, 400, 32 << 10
-		b.returnsMissedRecords = true
 		var users []string
 		for index := range 20 {
 			users = append(users, fmt.Sprint("user", index))
@@ -32,7 +31,7 @@ func TestSlowSharedConnectionReceivesEachRecordOnce(t *testing.T) {
 		for sequence := 2; sequence <= lastSequence; sequence++ {
 			removedUsers := map[int][]string{removalSequence: {removed.user}}[sequence]
 			sequences = append(sequences, b.appendRecord(testGroup, make([]byte, recordBytes), nil, removedUsers))
-			if time.Sleep(time.Millisecond); g.outputBytes.Load() > pushBacklogBytes+2*recordBytes {
+			if time.Sleep(time.Millisecond); g.outputBytes.Load() > 2*recordBytes {
 				t.Fatalf("%d bytes are queued", g.outputBytes.Load())
 			}
 		}

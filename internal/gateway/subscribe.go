@@ -1,138 +1,134 @@
 package gateway
 
 import (
-	"sync"
-	"sync/atomic"
-
+	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/gateway/flowcontrol"
+	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// subscriptionBytes is the cost of one queued subscription.
-const subscriptionBytes = 64
+const (
+	// subscriptionBytes is the cost of a group that waits for verification, and summaryBytes that of a summary.
+	subscriptionBytes = 96
+	summaryBytes      = 8 << 10
+)
 
-// groupSubscription is a subscription whose read access is not verified yet.
-type groupSubscription struct {
-	session *session
-	id      groupID
-	cursor  uint64
-	// call is nil when the gateway verifies an existing subscription again.
-	call *subscribeCall
-}
-
-// subscribeCall is a SubscribeRequest whose groups are being verified.
+// subscribeCall is a SubscribeRequest that is being served.
 type subscribeCall struct {
-	outbox       *outbox
-	id           uint64
-	ticket       flowcontrol.Ticket
-	pendingCount atomic.Int32
-	// recordBytes is what remains of SubscribeRequest.max_record_bytes.
-	recordBytes atomic.Int64
+	session        *session
+	id             uint64
+	ticket         flowcontrol.Ticket
+	cursors        []fanout.Cursor
+	maxRecordBytes uint32
+	summary        *korvelv1.GroupSummary
+	isLinearizable bool
 }
 
-// subscribe runs on the goroutine that reads the connection, so it waits for no feed.
 func (s *session) subscribe(r request) *korvelv1.Error {
-	g, call := s.connection.gateway, &subscribeCall{outbox: &s.connection.outbox, id: r.id}
-	subscriptions, refusal := call.parseSubscriptions(s, r.body)
-	if refusal != nil {
+	call := &subscribeCall{session: s, id: r.id}
+	if refusal := call.parseRequest(r.body); refusal != nil {
 		return refusal
 	}
-	groupCount := int32(len(subscriptions))
-	if total := s.subscriptionCount.Load() + groupCount; total > maxSubscriptionsPerSession {
-		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the session would have %d subscriptions, the limit is %d", total, maxSubscriptionsPerSession)
+	if total := s.subscriber.CountQueries() + len(call.cursors); total > maxSubscriptionsPerSession {
+		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE,
+			"the session would have %d unverified subscriptions, the limit is %d", total, maxSubscriptionsPerSession)
 	}
-	// The capacity of subscriptions takes twice the size of the request, which may be padded.
-	byteCount := max(len(subscriptions)*subscriptionBytes, 2*len(r.body))
+	// The capacity of cursors exceeds the size of the request, which may be padded.
+	byteCount := max(len(call.cursors)*subscriptionBytes, 2*len(r.body))
+	if call.summary != nil {
+		byteCount += summaryBytes
+	}
 	admission := flowcontrol.Request{Kind: s.selectFlowKind(r), Session: &s.usage, ByteCount: byteCount}
-	if refusal := g.admitRequest(&call.ticket, admission); refusal != nil {
+	if refusal := s.connection.gateway.admitRequest(&call.ticket, admission); refusal != nil {
 		return refusal
 	}
-	s.subscriptionCount.Add(groupCount)
-	s.callWhenServable(func(refusal *korvelv1.Error) {
-		if refusal == nil && !s.isActive.Load() {
-			refusal = errDeviceInactive
-		}
-		if refusal != nil {
-			s.subscriptionCount.Add(-groupCount)
-			call.outbox.sendError(call.id, refusal)
-			call.ticket.Release(false)
-			return
-		}
-		s.connection.subscribeCount.Add(1)
-		call.pendingCount.Store(groupCount + 1)
-		for index := range subscriptions {
-			g.getGroupTable(subscriptions[index].id[:]).subscribe(subscriptions[index])
-		}
-		call.finishGroup()
-	})
+	// The goroutine that reads the connection must not wait for the index.
+	s.callWhenServable(func(refusal *korvelv1.Error) { go call.start(refusal) })
 	return nil
 }
 
-// parseSubscriptions decodes a SubscribeRequest of s with one allocation, not two for each group.
-func (c *subscribeCall) parseSubscriptions(s *session, encoded []byte) (subscriptions []groupSubscription, refusal *korvelv1.Error) {
+// parseRequest decodes a SubscribeRequest with one allocation, not two for each group.
+func (c *subscribeCall) parseRequest(encoded []byte) (refusal *korvelv1.Error) {
 	const minCursorBytes = korvelv1.GroupIDBytes + 4
-	subscriptions = make([]groupSubscription, 0, len(encoded)/minCursorBytes)
+	c.cursors = make([]fanout.Cursor, 0, len(encoded)/minCursorBytes)
 	var cursor korvelv1.GroupCursor
 	err := visitFields(encoded, func(field wireField) error {
 		switch {
 		case field.number == fieldMaxRecordBytes:
-			c.recordBytes.Store(int64(uint32(field.varint)))
+			c.maxRecordBytes = uint32(field.varint)
+		case field.number == fieldIsLinearizable:
+			c.isLinearizable = field.varint != 0
+		case field.number == fieldSummary:
+			c.summary = &korvelv1.GroupSummary{}
+			return c.summary.UnmarshalVT(field.bytes)
 		case field.number == fieldSubscribeGroups && refusal == nil:
 			cursor.GroupId, cursor.Sequence = cursor.GroupId[:0], 0
 			if err := cursor.UnmarshalVT(field.bytes); err != nil {
 				return err
 			}
 			if refusal = checkGroupID(cursor.GroupId); refusal == nil {
-				subscriptions = append(subscriptions, groupSubscription{s, groupID(cursor.GroupId), cursor.Sequence, c})
+				c.cursors = append(c.cursors, fanout.Cursor{ID: fanout.GroupID(cursor.GroupId), Sequence: cursor.Sequence})
 			}
 		}
 		return nil
 	})
 	if err != nil {
-		return nil, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "malformed subscribe request: %v", err)
+		return korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "malformed subscribe request: %v", err)
 	}
-	return subscriptions, refusal
+	count := len(c.summary.GetBuckets())
+	if c.summary != nil && (count == 0 || count > korvelv1.MaxSummaryBuckets || len(c.cursors) > 0) {
+		return korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT,
+			"the request has a summary of %d buckets and %d groups, expected 1 to %d buckets and no group",
+			count, len(c.cursors), korvelv1.MaxSummaryBuckets)
+	}
+	return refusal
 }
 
-// finishGroup responds after the last group, behind the notifications that the call caused.
-func (c *subscribeCall) finishGroup() {
-	if c != nil && c.pendingCount.Add(-1) == 0 {
-		c.outbox.connection.subscribeCount.Add(-1)
-		c.outbox.endFrame()
-		c.outbox.sendResponse(c.id, nil)
-		c.ticket.Release(true)
+func (c *subscribeCall) start(refusal *korvelv1.Error) {
+	switch s := c.session; {
+	case refusal != nil:
+		c.refuse(refusal)
+	case !s.isActive.Load():
+		c.refuse(errDeviceInactive)
+	case c.summary != nil:
+		s.subscriber.SubscribeBySummary(c.summary, c.isLinearizable, c.sendComparison)
+	default:
+		s.subscriber.SubscribeByCursors(c.cursors, c.maxRecordBytes, func() {
+			// The client handles a frame's responses before its pushes.
+			s.connection.outbox.endFrame()
+			c.respond(nil)
+		})
 	}
 }
 
-// subscriptionQueue has its own mutex, because the feed's is held for whole batches and fan-outs.
-type subscriptionQueue struct {
-	mutex         sync.Mutex
-	subscriptions []groupSubscription
+func (c *subscribeCall) sendComparison(comparison *korvelv1.SubscribeResponse, err error) {
+	if err != nil {
+		c.refuse(convertReadError(err))
+		return
+	}
+	s, response := c.session, wirefield.EncodeMessage(&korvelv1.Response{Body: &korvelv1.Response_Subscribe{Subscribe: comparison}})
+	send := func() {
+		s.callWhenServable(func(refusal *korvelv1.Error) { // P6
+			if refusal != nil {
+				c.refuse(refusal)
+			} else {
+				c.respond(response)
+			}
+		})
+	}
+	isMetered := len(response) > maxUnmeteredResponseBytes && !s.IsRefreshing()
+	if !isMetered || s.connection.gateway.link.RequestWrite(traffic.QueueResponse, len(response), send) {
+		send()
+	}
 }
 
-// appendSubscriptions reports whether q was empty.
-func (q *subscriptionQueue) appendSubscriptions(subscriptions ...groupSubscription) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.subscriptions = append(q.subscriptions, subscriptions...)
-	return len(q.subscriptions) == len(subscriptions)
+func (c *subscribeCall) refuse(refusal *korvelv1.Error) {
+	c.session.connection.outbox.sendError(c.id, refusal)
+	c.ticket.Release(false)
 }
 
-func (q *subscriptionQueue) isEmpty() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return len(q.subscriptions) == 0
-}
-
-func (q *subscriptionQueue) takeBatch(f *feed) []groupSubscription {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return takeElements(&q.subscriptions, f)
-}
-
-func (q *subscriptionQueue) takeAll() (taken []groupSubscription) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	taken, q.subscriptions = q.subscriptions, nil
-	return taken
+func (c *subscribeCall) respond(response []byte) {
+	c.session.connection.outbox.sendResponse(c.id, response)
+	c.ticket.Release(true)
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -12,8 +13,8 @@ import (
 const progressInterval = 300 * time.Millisecond
 
 var (
-	fieldFragment       = findField(&korvelv1.ClientFrame{}, "fragment")
-	fieldUploadProgress = findField(&korvelv1.ServerFrame{}, "upload_progress")
+	fieldFragment       = wirefield.FindNumber(&korvelv1.ClientFrame{}, "fragment")
+	fieldUploadProgress = wirefield.FindNumber(&korvelv1.ServerFrame{}, "upload_progress")
 )
 
 // handleFragment charges an unfinished request to the same budget as a partly received frame.

@@ -109,6 +109,7 @@ func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChan
 	case isMember && !wasMember:
 		group.MemberCount++
 		group.LastAdditionSequence = group.head
+		t.result.AddedUsers = append(t.result.AddedUsers, change.User)
 		group.addSender([]byte(change.User))
 		evictionSequence = openSpan(member, group)
 	case wasMember && !isMember:

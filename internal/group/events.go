@@ -29,11 +29,26 @@ func (b *EventBuffer) AddResult(result *Result) {
 	slot := b.slots[len(b.Events)]
 	b.Events, slot.event.GroupId = append(b.Events, &slot.event), result.GroupID[:]
 	if result.message == nil {
-		slot.event.Records, slot.event.RemovedUsers = result.Records, result.RemovedUsers
+		result.fillEvent(&slot.event)
 		return
 	}
 	stored, _ := parseRecord(result.message) // Apply has parsed it.
 	slot.records[0], slot.event.Records = stored.fillRecord(&slot.record, result.Sequence), slot.records[:]
+}
+
+func (e *Effects) fillEvent(event *servicepb.GroupEvent) {
+	first := e.Records[0]
+	event.Records, event.AddedUsers, event.RemovedUsers = e.Records, e.AddedUsers, e.RemovedUsers
+	if first.Kind != korvelv1.Record_COMMIT || len(e.AddedUsers)+len(e.RemovedUsers) > 0 {
+		return
+	}
+	event.IsDeferrable = len(e.Records) == 1
+	for _, report := range e.Reports {
+		event.RefreshedUsers = append(event.RefreshedUsers, report.User)
+		if report.ClosedAttempt != nil && report.User != first.User { // The user's leaf was replaced.
+			event.IsDeferrable = false
+		}
+	}
 }
 
 // Reset empties the buffer and releases the commands that its events refer to.

@@ -49,18 +49,18 @@ func (m *Machine) StartHeadQuery(q *HeadQuery) {
 	defer m.cacheMutex.Unlock()
 	q.misses = q.misses[:0]
 	for index, topic := range q.topics {
-		if group, found := m.groups.Get(topic.ID); !found || !group.fillHead(&q.heads[index], topic.User) {
+		if group, found := m.groups.Get(topic.ID); !found || !group.fillHead(&q.heads[index], topic) {
 			q.misses = append(q.misses, headMiss{index, !found || !group.hasAllSenders()})
 		}
 	}
 	q.cacheGeneration = m.groups.generation
 }
 
-// fillHead reports whether user is empty or known to be a member. Otherwise it grants no access.
-func (g *groupState) fillHead(head *servicepb.GroupHead, user string) (isComplete bool) {
-	*head = servicepb.GroupHead{HeadSequence: g.head, LastAdditionSequence: g.LastAdditionSequence, LastRemovalSequence: g.LastRemovalSequence}
-	if user == "" || !g.hasSender([]byte(user)) {
-		return user == ""
+// fillHead reports whether head is complete without the row of topic.User. Otherwise it grants no access.
+func (g *groupState) fillHead(head *servicepb.GroupHead, topic servicepb.GroupTopic) (isComplete bool) {
+	*head = servicepb.GroupHead{HeadSequence: g.head, FirstSequence: g.LastAdditionSequence}
+	if topic.User == "" || !g.hasSender([]byte(topic.User)) || topic.KnownSequence > 0 && topic.KnownSequence+1 < g.LastAdditionSequence {
+		return topic.User == ""
 	}
 	head.ReadableSequence = servicepb.UnlimitedSequence
 	return true
@@ -81,11 +81,12 @@ func (q *HeadQuery) ReadMisses(v *View) error {
 			group.setSenders(v.ListMembers(group.id))
 			q.loadedGroups = append(q.loadedGroups, group)
 		}
-		if group.fillHead(head, topic.User) {
+		if group.fillHead(head, topic) {
 			continue
 		}
 		if member := v.GetMember(group.id, topic.User); member != nil {
-			head.ReadableSequence = cmp.Or(member.Spans[len(member.Spans)-1].LastSequence, servicepb.UnlimitedSequence)
+			span := member.Spans[len(member.Spans)-1]
+			head.FirstSequence, head.ReadableSequence = span.FirstSequence, cmp.Or(span.LastSequence, servicepb.UnlimitedSequence)
 		}
 	}
 	return nil

@@ -62,6 +62,8 @@ type Effects struct {
 	Records []*korvelv1.Record
 	// RemovedUsers may read nothing after Records[0].
 	RemovedUsers []string
+	// AddedUsers may read from Records[0] on.
+	AddedUsers []string
 	// Reports is the content of the new outbox row OutboxID or, if that is zero, answers a Resolve.
 	Reports  []*servicepb.MembershipReport
 	OutboxID uint64

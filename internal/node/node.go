@@ -26,6 +26,7 @@ import (
 	"korvel.example/korvel/internal/gateway"
 	"korvel.example/korvel/internal/group/groupservice"
 	"korvel.example/korvel/internal/ledger"
+	"korvel.example/korvel/internal/push"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/rafthost"
@@ -36,7 +37,7 @@ import (
 
 const (
 	drainTimeout        = 3 * time.Second
-	defaultMaxPushDelay = 180 * time.Millisecond
+	defaultMaxPushDelay = 150 * time.Millisecond
 )
 
 // node is a running delivery node.
@@ -185,7 +186,7 @@ func (c *Config) BuildClusterConfig() cluster.Config {
 }
 
 func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
-	publisher, policy := &gateway.Publisher{}, n.config.Service
+	publisher, policy := &push.Publisher{}, n.config.Service
 	accounts := accountservice.Config{
 		Issuer: &n.secrets, KeySet: &n.secrets, SignIn: n.signIn,
 		PublishUpdate: publisher.PublishAccountUpdate, IsOnline: publisher.IsOnline,
@@ -200,12 +201,12 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 	newAccountService, newGroupService := n.buildFactories(accounts, groups, publisher)
 	return map[shard.Kind]shard.ServiceFactory{
 		shard.KindAccount: ledger.WrapFactory(publisher.WrapFactory(newAccountService), n.logger),
-		shard.KindGroup:   ledger.WrapFactory(publisher.WrapFactory(newGroupService), n.logger),
+		shard.KindGroup:   ledger.WrapFactory(publisher.WrapFactory(gateway.WrapGroupFactory(newGroupService)), n.logger),
 	}
 }
 
 // buildFactories adds the wake hook to both services if a webhook is configured.
-func (n *node) buildFactories(accounts accountservice.Config, groups groupservice.Config, publisher *gateway.Publisher) (newAccountService, newGroupService shard.ServiceFactory) {
+func (n *node) buildFactories(accounts accountservice.Config, groups groupservice.Config, publisher *push.Publisher) (newAccountService, newGroupService shard.ServiceFactory) {
 	if n.config.Service.WakeWebhookURL == "" {
 		return accountservice.NewFactory(accounts), groupservice.NewFactory(groups)
 	}
@@ -224,9 +225,8 @@ func (n *node) startServers(listener net.Listener) error {
 	n.gateway = gateway.Start(gateway.Config{
 		Router: n.member.Router(), Link: n.member.GetLink(), Pacer: n.member.Pacer(), IsIsolated: n.member.IsIsolated,
 		BuildHello: n.secrets.buildHello, Limits: n.config.Limits, CoreCount: runtime.GOMAXPROCS(0),
-		MaxPushDelay: cmp.Or(n.config.Service.MaxPushDelay.Duration, defaultMaxPushDelay),
+		MaxPushDelay: cmp.Or(n.config.Service.MaxPushDelay.Duration, defaultMaxPushDelay), Retention: n.config.Service.Retention.Duration,
 	})
-	n.gateway.ServePresence()
 	n.server = gateway.NewServer(n.gateway, listener, n.secrets.newClientTLSConfig())
 	healthpb.RegisterHealthServer(n.server.GRPC, healthServer{node: n})
 	adminServer := admin.NewServer(admin.Config{Router: n.member.Router(), SignIn: n.signIn, GetClusterStatus: n.member.GetStatus})

@@ -22,7 +22,6 @@ const (
 	MethodEvict
 	MethodSeal
 	MethodExpedite
-	MethodSubscribe
 	// MethodChunkedRequest is MethodDeviceRequest with a ChunkedResponse as its reply.
 	MethodChunkedRequest
 	// MethodChunkedRetry is MethodChunkedRequest with the data of every chunk.
@@ -141,7 +140,8 @@ func LocateGroup(layout shard.Layout, groupID []byte) shard.ID {
 // The node methods that gateways serve.
 const (
 	NodeMethodRequestRenewal shard.Method = 300 + iota
-	NodeMethodPush
+	NodeMethodListConnectedDevices
+	NodeMethodPushToMember
 )
 
 // RequestLeaseRenewal asks the gateway on node to renew its lease of the account shard id

@@ -15,7 +15,7 @@ type GroupTopic struct {
 	ID [korvelv1.GroupIDBytes]byte
 	// User, unless it is empty, is the user whose read access is requested.
 	User string
-	// KnownSequence is the head that the caller knows, or zero.
+	// KnownSequence is the record after which User asks to read, or zero.
 	KnownSequence uint64
 }
 
@@ -23,15 +23,12 @@ type GroupTopic struct {
 type GroupHead struct {
 	// HeadSequence is zero for an unknown group.
 	HeadSequence uint64
-	// LastAdditionSequence, unless it is zero, is a record from which every member may read.
-	LastAdditionSequence uint64
-	// LastRemovalSequence is the sequence of the latest commit that removed a user, or an upper bound of it.
-	LastRemovalSequence uint64
+	// FirstSequence, unless it is zero, is a record from which a member may read. It is the start of the
+	// membership if that decides whether the member may read after GroupTopic.KnownSequence.
+	FirstSequence uint64
 	// ReadableSequence is the last sequence that GroupTopic.User may read: UnlimitedSequence for a
 	// member, that of the removal for a former member, and otherwise zero.
 	ReadableSequence uint64
-	// Records holds either none or all of the records after GroupTopic.KnownSequence.
-	Records []*korvelv1.Record
 }
 
 // NewGroupHeadsRequest returns the request for topics.
@@ -79,33 +76,24 @@ func (r *HeadsRequest) ListGroupTopics() ([]GroupTopic, error) {
 func NewGroupHeadsResponse(heads []GroupHead) *HeadsResponse {
 	r := &HeadsResponse{
 		HeadSequences: make([]uint64, len(heads)), ReadableSequences: make([]int64, len(heads)),
-		LastAdditionSequences: make([]uint64, len(heads)), LastRemovalSequences: make([]uint64, len(heads)),
+		FirstSequences: make([]uint64, len(heads)),
 	}
 	for index, head := range heads {
 		r.HeadSequences[index], r.ReadableSequences[index] = head.HeadSequence, int64(head.ReadableSequence)
-		r.LastAdditionSequences[index], r.LastRemovalSequences[index] = head.LastAdditionSequence, head.LastRemovalSequence
-		if len(head.Records) > 0 {
-			r.MissedRecords = append(r.MissedRecords, &MissedRecords{TopicIndex: uint32(index), Records: head.Records})
-		}
+		r.FirstSequences[index] = head.FirstSequence
 	}
 	return r
 }
 
 // ListGroupHeads reverses NewGroupHeadsResponse, for a request of count topics.
 func (r *HeadsResponse) ListGroupHeads(count int) ([]GroupHead, error) {
-	lengths := [...]int{len(r.HeadSequences), len(r.LastAdditionSequences), len(r.LastRemovalSequences), len(r.ReadableSequences)}
-	if lengths != [...]int{count, count, count, count} {
+	lengths := [...]int{len(r.HeadSequences), len(r.FirstSequences), len(r.ReadableSequences)}
+	if lengths != [...]int{count, count, count} {
 		return nil, fmt.Errorf("HeadsResponse has columns of lengths %v, expected %d", lengths, count)
 	}
 	heads := make([]GroupHead, count)
 	for index := range heads {
-		heads[index] = GroupHead{r.HeadSequences[index], r.LastAdditionSequences[index], r.LastRemovalSequences[index], uint64(r.ReadableSequences[index]), nil}
-	}
-	for _, missed := range r.MissedRecords {
-		if missed.TopicIndex >= uint32(count) {
-			return nil, fmt.Errorf("HeadsResponse has topic_index %d and %d topics", missed.TopicIndex, count)
-		}
-		heads[missed.TopicIndex].Records = missed.Records
+		heads[index] = GroupHead{r.HeadSequences[index], r.FirstSequences[index], uint64(r.ReadableSequences[index])}
 	}
 	return heads, nil
 }

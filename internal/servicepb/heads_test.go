@@ -3,8 +3,6 @@ package servicepb
 import (
 	"reflect"
 	"testing"
-
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestGroupTopicsRoundTrip(t *testing.T) {
@@ -21,16 +19,12 @@ func TestGroupTopicsRoundTrip(t *testing.T) {
 }
 
 func TestGroupHeadsRoundTrip(t *testing.T) {
-	heads := []GroupHead{{4, 2, 3, UnlimitedSequence, nil}, {9, 1, 8, 8, []*korvelv1.Record{{Sequence: 9}}}}
+	heads := []GroupHead{{4, 2, UnlimitedSequence}, {9, 1, 8}}
 	response := NewGroupHeadsResponse(heads)
 	if decoded, err := response.ListGroupHeads(len(heads)); err != nil || !reflect.DeepEqual(decoded, heads) {
 		t.Fatalf("response {%v} has heads %v and error %v, expected %v", response, decoded, err, heads)
 	}
 	if _, err := response.ListGroupHeads(len(heads) + 1); err == nil {
 		t.Error("a response with too few heads was accepted")
-	}
-	response.MissedRecords[0].TopicIndex++
-	if _, err := response.ListGroupHeads(len(heads)); err == nil {
-		t.Error("records of an absent topic were accepted")
 	}
 }

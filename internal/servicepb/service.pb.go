@@ -836,9 +836,11 @@ type GroupEvent struct {
 	// The users whose membership starts at records[0].
 	AddedUsers []string `protobuf:"bytes,4,rep,name=added_users,json=addedUsers,proto3" json:"added_users,omitempty"`
 	// The event is one commit that no other member needs before the group's next record.
-	IsDeferrable  bool `protobuf:"varint,5,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDeferrable bool `protobuf:"varint,5,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
+	// The continuing members whose leaves records[0] refreshes or replaces.
+	RefreshedUsers []string `protobuf:"bytes,6,rep,name=refreshed_users,json=refreshedUsers,proto3" json:"refreshed_users,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupEvent) Reset() {
@@ -904,6 +906,13 @@ func (x *GroupEvent) GetIsDeferrable() bool {
 		return x.IsDeferrable
 	}
 	return false
+}
+
+func (x *GroupEvent) GetRefreshedUsers() []string {
+	if x != nil {
+		return x.RefreshedUsers
+	}
+	return nil
 }
 
 type LeaseRequest struct {
@@ -1264,13 +1273,11 @@ func (x *HeadsRequest) GetUserNumbers() []uint32 {
 type HeadsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Updates without records and memberships, whose after_membership_version is membership_version.
-	Accounts              []*v1.AccountUpdate `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	HeadSequences         []uint64            `protobuf:"varint,2,rep,packed,name=head_sequences,json=headSequences,proto3" json:"head_sequences,omitempty"`
-	LastAdditionSequences []uint64            `protobuf:"varint,3,rep,packed,name=last_addition_sequences,json=lastAdditionSequences,proto3" json:"last_addition_sequences,omitempty"`
-	LastRemovalSequences  []uint64            `protobuf:"varint,4,rep,packed,name=last_removal_sequences,json=lastRemovalSequences,proto3" json:"last_removal_sequences,omitempty"`
+	Accounts       []*v1.AccountUpdate `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	HeadSequences  []uint64            `protobuf:"varint,2,rep,packed,name=head_sequences,json=headSequences,proto3" json:"head_sequences,omitempty"`
+	FirstSequences []uint64            `protobuf:"varint,3,rep,packed,name=first_sequences,json=firstSequences,proto3" json:"first_sequences,omitempty"`
 	// Signed, so that UnlimitedSequence takes one byte.
-	ReadableSequences []int64          `protobuf:"zigzag64,5,rep,packed,name=readable_sequences,json=readableSequences,proto3" json:"readable_sequences,omitempty"`
-	MissedRecords     []*MissedRecords `protobuf:"bytes,6,rep,name=missed_records,json=missedRecords,proto3" json:"missed_records,omitempty"`
+	ReadableSequences []int64 `protobuf:"zigzag64,5,rep,packed,name=readable_sequences,json=readableSequences,proto3" json:"readable_sequences,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1319,16 +1326,9 @@ func (x *HeadsResponse) GetHeadSequences() []uint64 {
 	return nil
 }
 
-func (x *HeadsResponse) GetLastAdditionSequences() []uint64 {
+func (x *HeadsResponse) GetFirstSequences() []uint64 {
 	if x != nil {
-		return x.LastAdditionSequences
-	}
-	return nil
-}
-
-func (x *HeadsResponse) GetLastRemovalSequences() []uint64 {
-	if x != nil {
-		return x.LastRemovalSequences
+		return x.FirstSequences
 	}
 	return nil
 }
@@ -1336,65 +1336,6 @@ func (x *HeadsResponse) GetLastRemovalSequences() []uint64 {
 func (x *HeadsResponse) GetReadableSequences() []int64 {
 	if x != nil {
 		return x.ReadableSequences
-	}
-	return nil
-}
-
-func (x *HeadsResponse) GetMissedRecords() []*MissedRecords {
-	if x != nil {
-		return x.MissedRecords
-	}
-	return nil
-}
-
-type MissedRecords struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TopicIndex    uint32                 `protobuf:"varint,1,opt,name=topic_index,json=topicIndex,proto3" json:"topic_index,omitempty"`
-	Records       []*v1.Record           `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MissedRecords) Reset() {
-	*x = MissedRecords{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MissedRecords) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MissedRecords) ProtoMessage() {}
-
-func (x *MissedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MissedRecords.ProtoReflect.Descriptor instead.
-func (*MissedRecords) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *MissedRecords) GetTopicIndex() uint32 {
-	if x != nil {
-		return x.TopicIndex
-	}
-	return 0
-}
-
-func (x *MissedRecords) GetRecords() []*v1.Record {
-	if x != nil {
-		return x.Records
 	}
 	return nil
 }
@@ -1408,7 +1349,7 @@ type RenewalRequest struct {
 
 func (x *RenewalRequest) Reset() {
 	*x = RenewalRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_servicepb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1361,7 @@ func (x *RenewalRequest) String() string {
 func (*RenewalRequest) ProtoMessage() {}
 
 func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_servicepb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1374,7 @@ func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewalRequest.ProtoReflect.Descriptor instead.
 func (*RenewalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{21}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RenewalRequest) GetShardId() uint32 {
@@ -1451,7 +1392,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_servicepb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1404,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_servicepb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,244 +1417,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{22}
-}
-
-// StreamRequest opens, changes or keeps alive the push stream from a shard's leader to a gateway.
-type StreamRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	StreamId uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
-	// Counts the stream's requests. Number 0 opens the stream and has no topics.
-	RequestNumber     uint64 `protobuf:"varint,2,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
-	ReceivedPushCount uint64 `protobuf:"varint,3,opt,name=received_push_count,json=receivedPushCount,proto3" json:"received_push_count,omitempty"`
-	// Applied before subscribe.
-	UnsubscribeKeys [][]byte      `protobuf:"bytes,4,rep,name=unsubscribe_keys,json=unsubscribeKeys,proto3" json:"unsubscribe_keys,omitempty"`
-	Subscribe       *HeadsRequest `protobuf:"bytes,5,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
-	// The gateway has yet to subscribe to some of its groups again. Until then it is pushed all events.
-	IsResubscribing bool `protobuf:"varint,6,opt,name=is_resubscribing,json=isResubscribing,proto3" json:"is_resubscribing,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *StreamRequest) Reset() {
-	*x = StreamRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StreamRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StreamRequest) ProtoMessage() {}
-
-func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
-func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *StreamRequest) GetStreamId() uint64 {
-	if x != nil {
-		return x.StreamId
-	}
-	return 0
-}
-
-func (x *StreamRequest) GetRequestNumber() uint64 {
-	if x != nil {
-		return x.RequestNumber
-	}
-	return 0
-}
-
-func (x *StreamRequest) GetReceivedPushCount() uint64 {
-	if x != nil {
-		return x.ReceivedPushCount
-	}
-	return 0
-}
-
-func (x *StreamRequest) GetUnsubscribeKeys() [][]byte {
-	if x != nil {
-		return x.UnsubscribeKeys
-	}
-	return nil
-}
-
-func (x *StreamRequest) GetSubscribe() *HeadsRequest {
-	if x != nil {
-		return x.Subscribe
-	}
-	return nil
-}
-
-func (x *StreamRequest) GetIsResubscribing() bool {
-	if x != nil {
-		return x.IsResubscribing
-	}
-	return false
-}
-
-type StreamResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The leader does not have the stream. The gateway opens another and subscribes again.
-	IsClosed bool `protobuf:"varint,1,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
-	// An encoded HeadsResponse, read after the subscriptions took effect.
-	Heads         []byte `protobuf:"bytes,2,opt,name=heads,proto3" json:"heads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StreamResponse) Reset() {
-	*x = StreamResponse{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StreamResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StreamResponse) ProtoMessage() {}
-
-func (x *StreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StreamResponse.ProtoReflect.Descriptor instead.
-func (*StreamResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *StreamResponse) GetIsClosed() bool {
-	if x != nil {
-		return x.IsClosed
-	}
-	return false
-}
-
-func (x *StreamResponse) GetHeads() []byte {
-	if x != nil {
-		return x.Heads
-	}
-	return nil
-}
-
-// Push is one message of a stream.
-type Push struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	ShardId  uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	StreamId uint64                 `protobuf:"varint,2,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
-	// Counts the stream's pushes from 1. Zero closes the stream.
-	PushNumber    uint64            `protobuf:"varint,3,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
-	GroupEvents   []*GroupEvent     `protobuf:"bytes,4,rep,name=group_events,json=groupEvents,proto3" json:"group_events,omitempty"`
-	User          string            `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
-	AccountUpdate *v1.AccountUpdate `protobuf:"bytes,6,opt,name=account_update,json=accountUpdate,proto3" json:"account_update,omitempty"`
-	// The concatenated IDs of the groups of the latest events before is_resubscribing took effect.
-	ChangedGroupIds []byte `protobuf:"bytes,7,opt,name=changed_group_ids,json=changedGroupIds,proto3" json:"changed_group_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *Push) Reset() {
-	*x = Push{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Push) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Push) ProtoMessage() {}
-
-func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Push.ProtoReflect.Descriptor instead.
-func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *Push) GetShardId() uint32 {
-	if x != nil {
-		return x.ShardId
-	}
-	return 0
-}
-
-func (x *Push) GetStreamId() uint64 {
-	if x != nil {
-		return x.StreamId
-	}
-	return 0
-}
-
-func (x *Push) GetPushNumber() uint64 {
-	if x != nil {
-		return x.PushNumber
-	}
-	return 0
-}
-
-func (x *Push) GetGroupEvents() []*GroupEvent {
-	if x != nil {
-		return x.GroupEvents
-	}
-	return nil
-}
-
-func (x *Push) GetUser() string {
-	if x != nil {
-		return x.User
-	}
-	return ""
-}
-
-func (x *Push) GetAccountUpdate() *v1.AccountUpdate {
-	if x != nil {
-		return x.AccountUpdate
-	}
-	return nil
-}
-
-func (x *Push) GetChangedGroupIds() []byte {
-	if x != nil {
-		return x.ChangedGroupIds
-	}
-	return nil
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{21}
 }
 
 // ChunkedResponse is an encoded korvel.v1.Response: the concatenation of its chunks.
@@ -1726,7 +1430,7 @@ type ChunkedResponse struct {
 
 func (x *ChunkedResponse) Reset() {
 	*x = ChunkedResponse{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[26]
+	mi := &file_internal_servicepb_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1442,7 @@ func (x *ChunkedResponse) String() string {
 func (*ChunkedResponse) ProtoMessage() {}
 
 func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[26]
+	mi := &file_internal_servicepb_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1455,7 @@ func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkedResponse.ProtoReflect.Descriptor instead.
 func (*ChunkedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{26}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChunkedResponse) GetChunks() []*Chunk {
@@ -1772,7 +1476,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[27]
+	mi := &file_internal_servicepb_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1488,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[27]
+	mi := &file_internal_servicepb_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1501,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{27}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -1875,7 +1579,7 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\tUNDECIDED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"REFRESHING\x10\x01\x12\t\n" +
-	"\x05EVICT\x10\x02\"\xbf\x01\n" +
+	"\x05EVICT\x10\x02\"\xe8\x01\n" +
 	"\n" +
 	"GroupEvent\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12+\n" +
@@ -1883,7 +1587,8 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\x12\x1f\n" +
 	"\vadded_users\x18\x04 \x03(\tR\n" +
 	"addedUsers\x12#\n" +
-	"\ris_deferrable\x18\x05 \x01(\bR\fisDeferrable\"d\n" +
+	"\ris_deferrable\x18\x05 \x01(\bR\fisDeferrable\x12'\n" +
+	"\x0frefreshed_users\x18\x06 \x03(\tR\x0erefreshedUsers\"d\n" +
 	"\fLeaseRequest\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\x12\x16\n" +
@@ -1913,40 +1618,15 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x05users\x18\x01 \x03(\tR\x05users\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x01(\fR\bgroupIds\x12'\n" +
 	"\x0fknown_sequences\x18\x03 \x03(\x04R\x0eknownSequences\x12!\n" +
-	"\fuser_numbers\x18\x04 \x03(\rR\vuserNumbers\"\xcf\x02\n" +
+	"\fuser_numbers\x18\x04 \x03(\rR\vuserNumbers\"\xc4\x01\n" +
 	"\rHeadsResponse\x124\n" +
 	"\baccounts\x18\x01 \x03(\v2\x18.korvel.v1.AccountUpdateR\baccounts\x12%\n" +
-	"\x0ehead_sequences\x18\x02 \x03(\x04R\rheadSequences\x126\n" +
-	"\x17last_addition_sequences\x18\x03 \x03(\x04R\x15lastAdditionSequences\x124\n" +
-	"\x16last_removal_sequences\x18\x04 \x03(\x04R\x14lastRemovalSequences\x12-\n" +
-	"\x12readable_sequences\x18\x05 \x03(\x12R\x11readableSequences\x12D\n" +
-	"\x0emissed_records\x18\x06 \x03(\v2\x1d.korvel.service.MissedRecordsR\rmissedRecords\"]\n" +
-	"\rMissedRecords\x12\x1f\n" +
-	"\vtopic_index\x18\x01 \x01(\rR\n" +
-	"topicIndex\x12+\n" +
-	"\arecords\x18\x02 \x03(\v2\x11.korvel.v1.RecordR\arecords\"+\n" +
+	"\x0ehead_sequences\x18\x02 \x03(\x04R\rheadSequences\x12'\n" +
+	"\x0ffirst_sequences\x18\x03 \x03(\x04R\x0efirstSequences\x12-\n" +
+	"\x12readable_sequences\x18\x05 \x03(\x12R\x11readableSequences\"+\n" +
 	"\x0eRenewalRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\"\a\n" +
-	"\x05Empty\"\x95\x02\n" +
-	"\rStreamRequest\x12\x1b\n" +
-	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12%\n" +
-	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12.\n" +
-	"\x13received_push_count\x18\x03 \x01(\x04R\x11receivedPushCount\x12)\n" +
-	"\x10unsubscribe_keys\x18\x04 \x03(\fR\x0funsubscribeKeys\x12:\n" +
-	"\tsubscribe\x18\x05 \x01(\v2\x1c.korvel.service.HeadsRequestR\tsubscribe\x12)\n" +
-	"\x10is_resubscribing\x18\x06 \x01(\bR\x0fisResubscribing\"C\n" +
-	"\x0eStreamResponse\x12\x1b\n" +
-	"\tis_closed\x18\x01 \x01(\bR\bisClosed\x12\x14\n" +
-	"\x05heads\x18\x02 \x01(\fR\x05heads\"\x9f\x02\n" +
-	"\x04Push\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
-	"\tstream_id\x18\x02 \x01(\x04R\bstreamId\x12\x1f\n" +
-	"\vpush_number\x18\x03 \x01(\x04R\n" +
-	"pushNumber\x12=\n" +
-	"\fgroup_events\x18\x04 \x03(\v2\x1a.korvel.service.GroupEventR\vgroupEvents\x12\x12\n" +
-	"\x04user\x18\x05 \x01(\tR\x04user\x12?\n" +
-	"\x0eaccount_update\x18\x06 \x01(\v2\x18.korvel.v1.AccountUpdateR\raccountUpdate\x12*\n" +
-	"\x11changed_group_ids\x18\a \x01(\fR\x0fchangedGroupIds\"@\n" +
+	"\x05Empty\"@\n" +
 	"\x0fChunkedResponse\x12-\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x15.korvel.service.ChunkR\x06chunks\"3\n" +
 	"\x05Chunk\x12\x12\n" +
@@ -1966,7 +1646,7 @@ func file_internal_servicepb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_servicepb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_servicepb_service_proto_goTypes = []any{
 	(ExpediteResponse_Verdict)(0), // 0: korvel.service.ExpediteResponse.Verdict
 	(*Caller)(nil),                // 1: korvel.service.Caller
@@ -1989,48 +1669,39 @@ var file_internal_servicepb_service_proto_goTypes = []any{
 	(*DeviceState)(nil),           // 18: korvel.service.DeviceState
 	(*HeadsRequest)(nil),          // 19: korvel.service.HeadsRequest
 	(*HeadsResponse)(nil),         // 20: korvel.service.HeadsResponse
-	(*MissedRecords)(nil),         // 21: korvel.service.MissedRecords
-	(*RenewalRequest)(nil),        // 22: korvel.service.RenewalRequest
-	(*Empty)(nil),                 // 23: korvel.service.Empty
-	(*StreamRequest)(nil),         // 24: korvel.service.StreamRequest
-	(*StreamResponse)(nil),        // 25: korvel.service.StreamResponse
-	(*Push)(nil),                  // 26: korvel.service.Push
-	(*ChunkedResponse)(nil),       // 27: korvel.service.ChunkedResponse
-	(*Chunk)(nil),                 // 28: korvel.service.Chunk
-	(*v1.Request)(nil),            // 29: korvel.v1.Request
-	(*v1.Error)(nil),              // 30: korvel.v1.Error
-	(*v1.Membership)(nil),         // 31: korvel.v1.Membership
-	(*v1.Record)(nil),             // 32: korvel.v1.Record
-	(v1.Device_State)(0),          // 33: korvel.v1.Device.State
-	(*v1.AccountUpdate)(nil),      // 34: korvel.v1.AccountUpdate
+	(*RenewalRequest)(nil),        // 21: korvel.service.RenewalRequest
+	(*Empty)(nil),                 // 22: korvel.service.Empty
+	(*ChunkedResponse)(nil),       // 23: korvel.service.ChunkedResponse
+	(*Chunk)(nil),                 // 24: korvel.service.Chunk
+	(*v1.Request)(nil),            // 25: korvel.v1.Request
+	(*v1.Error)(nil),              // 26: korvel.v1.Error
+	(*v1.Membership)(nil),         // 27: korvel.v1.Membership
+	(*v1.Record)(nil),             // 28: korvel.v1.Record
+	(v1.Device_State)(0),          // 29: korvel.v1.Device.State
+	(*v1.AccountUpdate)(nil),      // 30: korvel.v1.AccountUpdate
 }
 var file_internal_servicepb_service_proto_depIdxs = []int32{
 	1,  // 0: korvel.service.DeviceRequest.caller:type_name -> korvel.service.Caller
-	29, // 1: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
+	25, // 1: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
 	3,  // 2: korvel.service.PrepareJoin.attempt:type_name -> korvel.service.JoinAttempt
 	4,  // 3: korvel.service.PrepareJoinRequest.joins:type_name -> korvel.service.PrepareJoin
-	30, // 4: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
-	31, // 5: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
+	26, // 4: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
+	27, // 5: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
 	3,  // 6: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
 	7,  // 7: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
 	3,  // 8: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
 	0,  // 9: korvel.service.ExpediteResponse.verdicts:type_name -> korvel.service.ExpediteResponse.Verdict
-	32, // 10: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
+	28, // 10: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
 	16, // 11: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
-	30, // 12: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
-	33, // 13: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
-	34, // 14: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
-	21, // 15: korvel.service.HeadsResponse.missed_records:type_name -> korvel.service.MissedRecords
-	32, // 16: korvel.service.MissedRecords.records:type_name -> korvel.v1.Record
-	19, // 17: korvel.service.StreamRequest.subscribe:type_name -> korvel.service.HeadsRequest
-	14, // 18: korvel.service.Push.group_events:type_name -> korvel.service.GroupEvent
-	34, // 19: korvel.service.Push.account_update:type_name -> korvel.v1.AccountUpdate
-	28, // 20: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	26, // 12: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
+	29, // 13: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
+	30, // 14: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
+	24, // 15: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_service_proto_init() }
@@ -2044,7 +1715,7 @@ func file_internal_servicepb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_servicepb_service_proto_rawDesc), len(file_internal_servicepb_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -282,8 +282,9 @@ type StreamEvent struct {
 	AfterSequence uint64 `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	RecordCount   uint32 `protobuf:"varint,3,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	// As in GroupEvent.
-	AddedUsers   []string `protobuf:"bytes,4,rep,name=added_users,json=addedUsers,proto3" json:"added_users,omitempty"`
-	RemovedUsers []string `protobuf:"bytes,5,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
+	AddedUsers     []string `protobuf:"bytes,4,rep,name=added_users,json=addedUsers,proto3" json:"added_users,omitempty"`
+	RemovedUsers   []string `protobuf:"bytes,5,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
+	RefreshedUsers []string `protobuf:"bytes,10,rep,name=refreshed_users,json=refreshedUsers,proto3" json:"refreshed_users,omitempty"`
 	// The author of the record, if GroupEvent.is_deferrable is set.
 	DeferrableAuthor string `protobuf:"bytes,6,opt,name=deferrable_author,json=deferrableAuthor,proto3" json:"deferrable_author,omitempty"`
 	IsMessage        bool   `protobuf:"varint,7,opt,name=is_message,json=isMessage,proto3" json:"is_message,omitempty"`
@@ -356,6 +357,13 @@ func (x *StreamEvent) GetAddedUsers() []string {
 func (x *StreamEvent) GetRemovedUsers() []string {
 	if x != nil {
 		return x.RemovedUsers
+	}
+	return nil
+}
+
+func (x *StreamEvent) GetRefreshedUsers() []string {
+	if x != nil {
+		return x.RefreshedUsers
 	}
 	return nil
 }
@@ -875,14 +883,16 @@ const file_internal_servicepb_stream_proto_rawDesc = "" +
 	"\tis_closed\x18\x01 \x01(\bR\bisClosed\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\x06R\x06cursor\x12\x16\n" +
-	"\x06events\x18\x04 \x03(\fR\x06events\"\xbc\x02\n" +
+	"\x06events\x18\x04 \x03(\fR\x06events\"\xe5\x02\n" +
 	"\vStreamEvent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12!\n" +
 	"\frecord_count\x18\x03 \x01(\rR\vrecordCount\x12\x1f\n" +
 	"\vadded_users\x18\x04 \x03(\tR\n" +
 	"addedUsers\x12#\n" +
-	"\rremoved_users\x18\x05 \x03(\tR\fremovedUsers\x12+\n" +
+	"\rremoved_users\x18\x05 \x03(\tR\fremovedUsers\x12'\n" +
+	"\x0frefreshed_users\x18\n" +
+	" \x03(\tR\x0erefreshedUsers\x12+\n" +
 	"\x11deferrable_author\x18\x06 \x01(\tR\x10deferrableAuthor\x12\x1d\n" +
 	"\n" +
 	"is_message\x18\a \x01(\bR\tisMessage\x12\x18\n" +

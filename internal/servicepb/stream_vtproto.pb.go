@@ -133,6 +133,11 @@ func (m *StreamEvent) CloneVT() *StreamEvent {
 		copy(tmpContainer, rhs)
 		r.RemovedUsers = tmpContainer
 	}
+	if rhs := m.RefreshedUsers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RefreshedUsers = tmpContainer
+	}
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -626,6 +631,15 @@ func (m *StreamEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RefreshedUsers) > 0 {
+		for iNdEx := len(m.RefreshedUsers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RefreshedUsers[iNdEx])
+			copy(dAtA[i:], m.RefreshedUsers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefreshedUsers[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
 	}
 	if len(m.AccountUpdate) > 0 {
 		i -= len(m.AccountUpdate)
@@ -1281,6 +1295,12 @@ func (m *StreamEvent) SizeVT() (n int) {
 	l = len(m.AccountUpdate)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.RefreshedUsers) > 0 {
+		for _, s := range m.RefreshedUsers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2198,6 +2218,38 @@ func (m *StreamEvent) UnmarshalVT(dAtA []byte) error {
 			if m.AccountUpdate == nil {
 				m.AccountUpdate = []byte{}
 			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefreshedUsers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefreshedUsers = append(m.RefreshedUsers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -43,13 +43,17 @@ func mergeSenders(a, b string) string {
 	return ""
 }
 
-// ObserveGroupEvents receives the new records of the group shard id, on its leader.
+// ObserveGroupEvents receives the new records of the group shard id. Only its leader acts on them.
 func (h *Hook) ObserveGroupEvents(id shard.ID, events []*servicepb.GroupEvent) {
-	service, _ := h.groupServices.Load(id)
+	value, _ := h.groupServices.Load(id)
+	service := value.(*groupService)
+	if service.replica.LeaderContext() == nil {
+		return
+	}
 	for _, event := range events {
 		for _, record := range event.Records {
 			if record.Kind == korvelv1.Record_MESSAGE {
-				service.(*groupService).senders.addValue(group.ID(event.GroupId), record.User)
+				service.senders.addValue(group.ID(event.GroupId), record.User)
 			}
 		}
 	}

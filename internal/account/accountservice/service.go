@@ -166,6 +166,8 @@ func (s *service) HandleRequest(request shard.Request) {
 		servicepb.GetDeviceState.ServeInGoroutine(request, s.getDeviceState)
 	case servicepb.MethodGetHeads:
 		servicepb.GetHeads.ServeInGoroutine(request, newSnapshotHandler(s, getHeads))
+	case servicepb.MethodListGroups:
+		servicepb.ListGroups.ServeInGoroutine(request, newSnapshotHandler(s, account.ListGroups))
 	case servicepb.MethodRenewLease:
 		s.serveLease(request)
 	case servicepb.MethodPrepareJoin:

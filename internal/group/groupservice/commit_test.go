@@ -184,7 +184,7 @@ func TestReadsAreLimitedToMemberships(t *testing.T) {
 			f.requireError(guest, request, korvelv1.Error_NOT_MEMBER)
 		}
 		for user, readable := range map[string]uint64{owner.User: servicepb.UnlimitedSequence, guest.User: 3, "outsider": 0} {
-			expected := servicepb.GroupHead{HeadSequence: 4, LastAdditionSequence: 2, LastRemovalSequence: 3, ReadableSequence: readable}
+			expected := servicepb.GroupHead{HeadSequence: 4, FirstSequence: 2, ReadableSequence: readable}
 			if head := f.getHead(user, 0); !reflect.DeepEqual(head, expected) {
 				f.Fatalf("the head for %s is %+v, expected %+v", user, head, expected)
 			}

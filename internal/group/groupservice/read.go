@@ -194,16 +194,7 @@ func (s *service) getHeads(ctx context.Context, request *servicepb.HeadsRequest)
 			return nil, err
 		}
 	}
-	for index, topic := range topics {
-		if group.HasMissedRecords(topic, &heads[index]) {
-			err = s.readSnapshot(func(view *group.View) error {
-				view.AddMissedRecords(topics[index:], heads[index:])
-				return nil
-			})
-			break
-		}
-	}
-	return servicepb.NewGroupHeadsResponse(heads), err
+	return servicepb.NewGroupHeadsResponse(heads), nil
 }
 
 // queryHeads reads misses on a worker. After a restart all gateways ask for the same groups at once,

@@ -36,7 +36,7 @@ type Config struct {
 	IssuerKeys group.CredentialVerifier
 	// SenderKey signs the service's Remove proposals. It must be the same on every node.
 	SenderKey ed25519.PrivateKey
-	// Publish receives new records on the leader, in log order. It must not block or retain them.
+	// Publish receives new records on every replica, in log order. It must not block or retain them.
 	Publish func(shard.ID, []*servicepb.GroupEvent)
 	// PushToOneMember pushes an update to one connected device, and returns its user. The default, "", means
 	// that there is none.
@@ -118,6 +118,8 @@ func (s *service) HandleRequest(request shard.Request) {
 		s.serveDevice(request)
 	case servicepb.MethodGetHeads:
 		servicepb.GetHeads.ServeInGoroutine(request, s.getHeads)
+	case servicepb.MethodReadRecords:
+		servicepb.ReadRecords.ServeInGoroutine(request, s.readRecords)
 	case servicepb.MethodResolveJoin:
 		servicepb.ResolveJoins.ServeInGoroutine(request, s.resolveJoins)
 	case servicepb.MethodSeal:
@@ -133,9 +135,6 @@ func (s *service) HandleRequest(request shard.Request) {
 
 // ObserveApplied implements shard.Service.
 func (s *service) ObserveApplied(results []any) {
-	if s.replica.LeaderContext() == nil {
-		return
-	}
 	defer s.events.Reset()
 	for _, untyped := range results {
 		result := untyped.(*group.Result)

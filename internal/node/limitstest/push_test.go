@@ -26,8 +26,8 @@ func (l *limitTest) createBusyGroup(subscriber *transport.Session, messageCount 
 	return group
 }
 
-// checkRecentPush checks whether a new subscriber at cursor is pushed records or only a notification.
-func (l *limitTest) checkRecentPush(group deviceengine.GroupID, cursor uint64, expectsRecords bool) {
+// checkRecentPush checks that a new subscriber at cursor is pushed the next record.
+func (l *limitTest) checkRecentPush(group deviceengine.GroupID, cursor uint64) {
 	l.Helper()
 	s := l.dialSessions(1)[0]
 	s.writeRepeated(buildSubscription(group, cursor), 1)
@@ -35,8 +35,8 @@ func (l *limitTest) checkRecentPush(group deviceengine.GroupID, cursor uint64, e
 	for len(updates) == 0 {
 		updates = requireValue(s.readFrame()).GroupUpdates
 	}
-	if hasRecords := len(updates[0].Records) > 0; hasRecords != expectsRecords {
-		l.Errorf("the push after sequence %d has records: %t, expected %t", cursor, hasRecords, expectsRecords)
+	if records := updates[0].Records; len(records) == 0 || records[0].Sequence != cursor+1 {
+		l.Errorf("the push after sequence %d has head %d and %d records, expected the next record", cursor, updates[0].HeadSequence, len(records))
 	}
 }
 
@@ -44,13 +44,13 @@ func TestRecentPushes(t *testing.T) {
 	l := startLimitTest(t)
 	subscriber := l.OpenSession(heavyUser, l.key)
 	oldest := l.createBusyGroup(subscriber, 20)
-	l.checkRecentPush(oldest, 19, true)
-	l.checkRecentPush(oldest, 10, false)
+	l.checkRecentPush(oldest, 19)
+	l.checkRecentPush(oldest, 10)
 	l.runConcurrently(400, func(int) error {
 		l.createBusyGroup(subscriber, 5)
 		return nil
 	})
-	l.checkRecentPush(oldest, 19, false)
+	l.checkRecentPush(oldest, 19)
 }
 
 func TestPaddedSubscriptions(t *testing.T) {

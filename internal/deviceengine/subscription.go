@@ -1,0 +1,175 @@
+package deviceengine
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/device/transport"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	subscribeBatchSize = 1024
+	// maxMissedRecordBytes bounds the records that one subscription request brings.
+	maxMissedRecordBytes = maxBackgroundBytes
+	// maxMissedRecords bounds the records that one request asks for. A group that lacks more fetches them.
+	maxMissedRecords = maxPushedRecords
+	// headsTimeout bounds how long a refresh waits to learn the groups' heads after connecting.
+	headsTimeout = 500 * time.Millisecond
+)
+
+// resumeGroups starts the pushes of a new session, and has the node push what the device missed.
+// See journal/device-cursor.md.
+func (d *Device) resumeGroups(c *connection) {
+	defer d.suspendFetches()()
+	timer := time.AfterFunc(headsTimeout, c.markHeadsKnown)
+	defer timer.Stop()
+	d.scheduleGroups()
+	var unconfirmed []*group
+	d.retry(c.ctx, func(ctx context.Context) (err error) {
+		_, unconfirmed, err = d.compareHeads(transport.WithPriority(ctx), false)
+		return err
+	})
+	d.subscribe(c.ctx, unconfirmed)
+	c.markHeadsKnown()
+	// After a failure the groups fetch their records.
+	for groups := d.listIncompleteGroups(); len(groups) > 0; {
+		if d.runDeferred(c.ctx, maxMissedRecordBytes/2, func(ctx context.Context) error { return d.requestMissedRecords(ctx, &groups) }) != nil {
+			return
+		}
+	}
+}
+
+// suspendFetches stops the groups' background fetches until resume is called. Each would cost a leader a
+// read, for records that the node is about to push.
+func (d *Device) suspendFetches() (resume func()) {
+	d.catchUpCount.Add(1)
+	return func() {
+		if d.catchUpCount.Add(-1) == 0 {
+			for _, g := range d.listIncompleteGroups() {
+				g.schedule()
+			}
+		}
+	}
+}
+
+// mayFetch reports whether background work fetches the records that g lacks.
+func (g *group) mayFetch() bool { return !g.isRefreshing.Load() && g.device.catchUpCount.Load() == 0 }
+
+// getReceivedSequence returns the sequence up to which g needs nothing from the service.
+func (g *group) getReceivedSequence() uint64 {
+	if view := g.getView(); view.status != statusActive {
+		return view.head
+	}
+	return g.getQueuedSequence()
+}
+
+func (d *Device) listIncompleteGroups() []*group {
+	return slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().needsRecords() })
+}
+
+func (d *Device) callSubscribe(ctx context.Context, request *korvelv1.SubscribeRequest) (*korvelv1.SubscribeResponse, error) {
+	response, err := d.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Subscribe{Subscribe: request}})
+	return response.GetSubscribe(), err
+}
+
+// compareHeads learns the heads of the confirmed groups by one request. The node does not follow the
+// unconfirmed ones, or is behind the device in them.
+func (d *Device) compareHeads(ctx context.Context, isLinearizable bool) (confirmed, unconfirmed []*group, err error) {
+	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().isMember() })
+	summary, sequences := korvelv1.NewGroupSummary(rand.Uint64(), len(groups)), make([]uint64, len(groups))
+	for index, g := range groups {
+		sequences[index] = g.getReceivedSequence()
+		summary.AddCursor(g.id, sequences[index])
+	}
+	response, err := d.callSubscribe(ctx, &korvelv1.SubscribeRequest{Summary: summary, IsLinearizable: isLinearizable})
+	if err != nil {
+		return nil, nil, err
+	} else if response == nil {
+		return nil, nil, fmt.Errorf("%w: no SubscribeResponse", errInvalidResponse)
+	}
+	heads := make(map[string]uint64, len(response.Heads))
+	for _, head := range response.Heads {
+		heads[string(head.GroupId)] = head.Sequence
+	}
+	for index, g := range groups {
+		_, isChanged := slices.BinarySearch(response.ChangedBuckets, summary.FindBucket(g.id))
+		if head, isListed := heads[string(g.id[:])]; !isChanged || isListed && head >= sequences[index] {
+			g.enqueue(head, nil, 0)
+			confirmed = append(confirmed, g)
+		} else {
+			unconfirmed = append(unconfirmed, g)
+		}
+	}
+	return confirmed, unconfirmed, nil
+}
+
+// subscribe makes the node verify and follow groups, and announce their heads.
+func (d *Device) subscribe(ctx context.Context, groups []*group) {
+	var cursors []*korvelv1.GroupCursor
+	for _, g := range groups {
+		if view := g.getView(); view.isMember() {
+			cursors = append(cursors, &korvelv1.GroupCursor{GroupId: g.id[:], Sequence: view.head})
+		}
+	}
+	var calls sync.WaitGroup
+	for batch := range slices.Chunk(cursors, subscribeBatchSize) {
+		calls.Go(func() {
+			d.retry(ctx, func(ctx context.Context) error {
+				_, err := d.callSubscribe(ctx, &korvelv1.SubscribeRequest{Groups: batch})
+				return err
+			})
+		})
+	}
+	calls.Wait()
+}
+
+// requestMissedRecords removes the first of groups, and has the node push the records that they lack.
+func (d *Device) requestMissedRecords(ctx context.Context, groups *[]*group) error {
+	if err := d.catchUpMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer d.catchUpMutex.unlock()
+	request := &korvelv1.SubscribeRequest{MaxRecordBytes: maxMissedRecordBytes}
+	for recordCount := uint64(0); len(*groups) > 0 && recordCount < maxMissedRecords; *groups = (*groups)[1:] {
+		g := (*groups)[0]
+		if commits := d.config.Shared.commits.Load(); commits != nil && g.takeSharedCommits(commits) {
+			g.schedule()
+		}
+		sequence := g.getReceivedSequence()
+		if missedCount := g.getView().head - sequence; missedCount > 0 && missedCount <= maxMissedRecords {
+			request.Groups = append(request.Groups, &korvelv1.GroupCursor{GroupId: g.id[:], Sequence: sequence})
+			recordCount += missedCount
+		}
+	}
+	if len(request.Groups) == 0 {
+		return nil
+	}
+	_, err := d.callSubscribe(ctx, request)
+	return err
+}
+
+// confirmHeads returns the active groups whose heads it has read linearizably. It has most of the records
+// up to those heads pushed.
+func (d *Device) confirmHeads(ctx context.Context) (isConfirmed map[*group]bool, err error) {
+	confirmed, _, err := d.compareHeads(ctx, true)
+	isConfirmed = make(map[*group]bool, len(confirmed))
+	for _, g := range confirmed {
+		g.updateView(func(view *groupView) {
+			if view.status == statusActive {
+				view.isUnverified, isConfirmed[g] = false, true
+			}
+		})
+	}
+	defer d.suspendFetches()()
+	for groups := d.listIncompleteGroups(); len(groups) > 0 && err == nil; {
+		if err = d.writer.WaitForCapacity(ctx); err == nil {
+			err = d.requestMissedRecords(ctx, &groups)
+		}
+	}
+	return isConfirmed, err
+}

@@ -1,0 +1,45 @@
+package fanout
+
+import "github.com/prometheus/client_golang/prometheus"
+
+const metricPrefix = "korvel_gateway_"
+
+type metrics struct {
+	deliveries, notifications, deferredPushes, heldCommits prometheus.Counter
+	membershipQueries, recordReads, streamResets           prometheus.Counter
+}
+
+func newMetrics() *metrics {
+	newCounter := func(name, help string) prometheus.Counter {
+		return prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+	}
+	return &metrics{
+		deliveries:        newCounter("deliveries_total", "Records pushed, counted for each session."),
+		notifications:     newCounter("notifications_total", "Heads pushed instead of records, which devices then fetch."),
+		deferredPushes:    newCounter("deferred_pushes_total", "Pushes that moved to the backlog of their connection."),
+		heldCommits:       newCounter("held_commits_total", "Commits of quiet groups that were not pushed at once."),
+		membershipQueries: newCounter("membership_queries_total", "Memberships that a group shard verified."),
+		recordReads:       newCounter("record_reads_total", "Reads of a group's records that the cache lacked."),
+		streamResets:      newCounter("stream_resets_total", "Streams of group shards that could not continue at their cursor."),
+	}
+}
+
+// ListCollectors returns the metrics of h.
+func (h *Hub) ListCollectors() []prometheus.Collector {
+	newGauge := func(name, help string, getValue func() int) prometheus.Collector {
+		options := prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}
+		return prometheus.NewGaugeFunc(options, func() float64 { return float64(getValue()) })
+	}
+	m := h.metrics
+	return []prometheus.Collector{
+		m.deliveries, m.notifications, m.deferredPushes, m.heldCommits, m.membershipQueries, m.recordReads, m.streamResets,
+		newGauge("memberships", "Memberships in the index.", h.countMemberships),
+		newGauge("record_cache_bytes", "Size of the record cache.", h.cache.countBytes),
+	}
+}
+
+func (h *Hub) countMemberships() int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.index.membershipCount
+}

@@ -1,0 +1,245 @@
+package fanout
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/wirefield"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	// maxDrainBytes, plus one record, bounds the pushes that a response waits behind.
+	maxDrainBytes = 32 << 10
+	// Live pushes move to the backlog when they exceed maxLiveBytes or the oldest exceeds maxLiveAge.
+	maxLiveBytes = 2 << 20
+	maxLiveAge   = time.Second
+	// maxLiveRecordBytes is the size above which a record uses only spare bandwidth.
+	maxLiveRecordBytes = 64 << 10
+	// Above maxAccountBytes, a session's account updates are replaced by the account's head.
+	maxAccountBytes = 4 << 20
+	// maxIdleCapacity bounds the live pushes for which a drained queue keeps memory, for each subscriber.
+	maxIdleCapacity = 4
+)
+
+// Connection is the writing side of a client's connection.
+type Connection interface {
+	// ScheduleWrite makes the connection call Queue.Drain within delay.
+	ScheduleWrite(now, delay time.Duration)
+	// RequestCredit reports whether about byteCount bytes of queue may be written now. Otherwise the
+	// connection calls Drain again once they may. Only Drain calls it.
+	RequestCredit(queue traffic.Queue, byteCount int) bool
+	// AppendPush copies a field of a ServerFrame, whose value is body followed by suffix. Only Drain calls it.
+	AppendPush(number protowire.Number, body, suffix []byte)
+}
+
+// livePush is an update for one session. Those of one update are adjacent.
+type livePush struct {
+	update     *update
+	subscriber *Subscriber
+	addTime    time.Duration
+}
+
+// Queue holds the pushes of one connection until they are written. It is safe for concurrent use.
+type Queue struct {
+	hub             *Hub
+	connection      Connection
+	subscriberCount atomic.Int32
+	// queryCount is the sum of those of the subscribers.
+	queryCount atomic.Int32
+	// staged is guarded by the Hub's mutex.
+	staged []*Subscriber
+
+	mutex     sync.Mutex
+	isClosed  bool
+	rate      pushRate
+	live      []livePush
+	liveBytes int
+	// accountSubscribers are the subscribers with account updates.
+	accountSubscribers []*Subscriber
+	accountBytes       int
+	// backlog is nil unless the connection is behind.
+	backlog *backlog
+	// drainedBytes and sessionIDs belong to the running Drain.
+	drainedBytes int
+	sessionIDs   []byte
+}
+
+// NewQueue returns the queue of connection. The caller must close it.
+func (h *Hub) NewQueue(connection Connection) *Queue { return &Queue{hub: h, connection: connection} }
+
+// Close discards all pushes.
+func (q *Queue) Close() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.discardBacklog()
+	q.isClosed, q.live, q.accountSubscribers = true, nil, nil
+}
+
+func (q *Queue) isBehind() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.liveBytes > maxLiveBytes/4 || q.backlog != nil && len(q.backlog.groups) > int(q.subscriberCount.Load())*maxIdleCapacity
+}
+
+// pushUpdates queues each of updates, which must not be empty, for each of subscribers.
+func (q *Queue) pushUpdates(subscribers []*Subscriber, updates []*update, now time.Duration) {
+	q.mutex.Lock()
+	if q.isClosed {
+		q.mutex.Unlock()
+		return
+	}
+	q.deferExcessPushes(now)
+	for _, added := range updates {
+		q.liveBytes += len(added.encoded)
+		for _, s := range subscribers {
+			q.live = append(q.live, livePush{added, s, now})
+		}
+	}
+	delay := q.selectDelay(updates[len(updates)-1], now)
+	q.mutex.Unlock()
+	q.connection.ScheduleWrite(now, delay)
+}
+
+func (q *Queue) deferExcessPushes(now time.Duration) {
+	if len(q.live) == 0 || q.liveBytes <= maxLiveBytes && now-q.live[0].addTime <= maxLiveAge {
+		return
+	}
+	for _, push := range q.live {
+		q.deferPush(push)
+	}
+	q.live, q.liveBytes = nil, 0
+}
+
+func (q *Queue) deferPush(push livePush) {
+	missed := missedRange{subscriber: push.subscriber, after: push.update.after, last: push.update.head}
+	if push.subscriber.prefersNotification(push.update) {
+		missed.after = missed.last
+	}
+	q.hub.metrics.deferredPushes.Inc()
+	q.addRange(push.update.id, missed, push.addTime)
+}
+
+// prefersNotification reports whether s is sent the head of pushed instead of its record. During a
+// revocation a device needs its link for its refreshes, and already has those that it made itself.
+// Sessions that share a connection share one copy, where each would fetch its own.
+func (s *Subscriber) prefersNotification(pushed *update) bool {
+	if !s.NotificationsOnly && len(pushed.refreshedUsers) == 0 && len(pushed.encoded) <= maxLiveRecordBytes {
+		return false
+	}
+	return s.queue.subscriberCount.Load() == 1 && (s.NotificationsOnly || s.Session.IsRefreshing() &&
+		(len(pushed.encoded) > maxLiveRecordBytes || slices.Contains(pushed.refreshedUsers, s.User)))
+}
+
+func (q *Queue) addAccountUpdate(s *Subscriber, added *korvelv1.AccountUpdate, encoded []byte) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(s.accountUpdates) == 0 {
+		q.accountSubscribers = append(q.accountSubscribers, s)
+	}
+	if q.accountBytes > maxAccountBytes {
+		head := added.CloneVT()
+		head.Records, head.Memberships, head.AfterMembershipVersion = nil, nil, head.MembershipVersion
+		encoded = wirefield.EncodeMessage(head)
+		q.discardAccountUpdates(s)
+	}
+	s.accountUpdates, q.accountBytes = append(s.accountUpdates, encoded), q.accountBytes+len(encoded)
+}
+
+func (q *Queue) discardAccountUpdates(s *Subscriber) {
+	for _, encoded := range s.accountUpdates {
+		q.accountBytes -= len(encoded)
+	}
+	s.accountUpdates = nil
+}
+
+// Drain passes about one frame of pushes to the connection: account updates, then live records, then the
+// backlog. The connection calls it again as long as it passes any, and after RetryDelay if needsRetry is set.
+func (q *Queue) Drain(now time.Duration) (needsRetry bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.drainedBytes = 0
+	q.accountSubscribers = slices.DeleteFunc(q.accountSubscribers, func(s *Subscriber) bool { return q.drainAccountUpdates(s, now) })
+	q.deferExcessPushes(now)
+	q.drainLivePushes(now)
+	return q.drainBacklog(now) || len(q.accountSubscribers) > 0
+}
+
+// drainAccountUpdates needs no credit, because revocations wait for these updates.
+func (q *Queue) drainAccountUpdates(s *Subscriber, now time.Duration) (isDrained bool) {
+	if s.Session.IsServable(now) { // P6
+		for _, encoded := range s.accountUpdates {
+			q.connection.AppendPush(fieldAccountUpdates, encoded, wirefield.AppendVarint(nil, fieldAccountSessionIDs, uint64(s.SessionID)))
+		}
+	} else if !s.isClosed.Load() {
+		return false
+	}
+	q.discardAccountUpdates(s)
+	return true
+}
+
+func (q *Queue) requestCredit(queue traffic.Queue, byteCount int) bool {
+	return q.drainedBytes < maxDrainBytes && q.connection.RequestCredit(queue, byteCount)
+}
+
+func (q *Queue) drainLivePushes(now time.Duration) {
+	remaining := q.live
+	for len(remaining) > 0 && q.requestCredit(traffic.QueuePush, min(q.liveBytes, maxDrainBytes)) {
+		count := 1
+		for count < len(remaining) && remaining[count].update == remaining[0].update {
+			count++
+		}
+		q.liveBytes -= len(remaining[0].update.encoded)
+		q.appendLiveUpdate(remaining[:count], now)
+		clear(remaining[:count])
+		remaining = remaining[count:]
+	}
+	switch {
+	case len(remaining) > 0:
+		q.live = remaining
+	case cap(q.live) > maxIdleCapacity*int(q.subscriberCount.Load()):
+		q.live = nil
+	default:
+		q.live = q.live[:0]
+	}
+}
+
+// appendLiveUpdate appends one copy of the update of pushes.
+func (q *Queue) appendLiveUpdate(pushes []livePush, now time.Duration) {
+	pushed, recipientCount := pushes[0].update, 0
+	isLive := pushed.encoded != nil && len(pushed.encoded) <= maxLiveRecordBytes
+	for _, push := range pushes {
+		switch s := push.subscriber; {
+		case !isLive || !s.Session.IsServable(now) || !pushed.isImmediate && q.hasEarlierRange(s, pushed): // P6
+			q.deferPush(push)
+		case s.prefersNotification(pushed):
+			q.appendNotification(s, pushed.id, pushed.head)
+		default:
+			q.sessionIDs = appendSessionID(q.sessionIDs, s)
+			recipientCount++
+		}
+	}
+	q.appendUpdate(pushed, recipientCount)
+}
+
+// appendUpdate appends pushed for the recipientCount sessions in sessionIDs, and empties that list.
+func (q *Queue) appendUpdate(pushed *update, recipientCount int) {
+	if recipientCount > 0 {
+		q.connection.AppendPush(fieldGroupUpdates, pushed.encoded, q.sessionIDs)
+		q.hub.metrics.deliveries.Add(float64(recipientCount))
+		q.drainedBytes += len(pushed.encoded) + len(q.sessionIDs)
+		q.sessionIDs = q.sessionIDs[:0]
+	}
+}
+
+func (q *Queue) appendNotification(s *Subscriber, id GroupID, head uint64) {
+	encoded := appendSessionID(appendNotification(nil, id, head), s)
+	q.connection.AppendPush(fieldGroupUpdates, encoded, nil)
+	q.hub.metrics.notifications.Inc()
+	q.drainedBytes += len(encoded)
+}

@@ -1,0 +1,240 @@
+package fanout
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/internal/push"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
+)
+
+const (
+	// maxBatchSize bounds the queries of one request.
+	maxBatchSize = 4096
+	// A batch of queries costs the leader a round of heartbeats, so batches start queryInterval apart.
+	queryInterval = 10 * time.Millisecond
+	// RetryDelay is the time after which a failed call, or a push under an expired lease, is repeated.
+	RetryDelay = 50 * time.Millisecond
+)
+
+var errStreamClosed = errors.New("the shard's leader closed the stream")
+
+// topicTable is the part of a stream's consumer that depends on the kind of shard. The stream holds its
+// mutex during every call, including that of finishBatch.
+type topicTable interface {
+	// resetTopics queues a query for every topic, because events may have been skipped.
+	resetTopics()
+	applyEvent(event *servicepb.StreamEvent, now time.Duration)
+	hasQueries() bool
+	// takeBatch dequeues queries. After an error, finishBatch queues them again.
+	takeBatch() (_ *servicepb.HeadsRequest, finishBatch func(*servicepb.HeadsResponse, error))
+	// failQueries answers the callers that wait for the unavailable shard.
+	failQueries(err error)
+}
+
+// stream reads the events of one shard and sends its table's queries. A query's result is applied only
+// after the events that preceded it.
+type stream struct {
+	hub   *Hub
+	ctx   context.Context
+	id    shard.ID
+	table topicTable
+
+	mutex *sync.Mutex
+	// readerWake is signalled when the stream becomes needed, and querierWake after any change.
+	readerWake, querierWake sync.Cond
+	// topicCounts holds the number of groups or users of each followed topic.
+	topicCounts      map[push.Topic]int32
+	unfollowedTopics []push.Topic
+	isQuerying       bool
+	streamID         uint64 // 0 while the stream is closed
+	position, cursor uint64
+}
+
+func (s *stream) start(h *Hub, id shard.ID, class traffic.Class, mutex *sync.Mutex, table topicTable) {
+	s.hub, s.ctx, s.id, s.table = h, traffic.WithClass(h.ctx, class), id, table
+	s.mutex, s.readerWake.L, s.querierWake.L, s.topicCounts = mutex, mutex, mutex, map[push.Topic]int32{}
+	context.AfterFunc(s.ctx, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		s.wakeGoroutines()
+	})
+	h.goroutines.Go(s.runReader)
+	h.goroutines.Go(s.runQuerier)
+}
+
+func (s *stream) wakeGoroutines() {
+	s.readerWake.Signal()
+	s.querierWake.Signal()
+}
+
+// addTopic makes later streams follow key. The present one follows it from its first query.
+func (s *stream) addTopic(key []byte) { s.topicCounts[push.ComputeTopic(key)]++ }
+
+func (s *stream) removeTopic(key []byte) {
+	topic := push.ComputeTopic(key)
+	s.topicCounts[topic]--
+	if s.topicCounts[topic] > 0 {
+		return
+	}
+	delete(s.topicCounts, topic)
+	s.unfollowedTopics = append(s.unfollowedTopics, topic)
+	s.wakeGoroutines()
+}
+
+func (s *stream) hasChanges() bool { return len(s.unfollowedTopics) > 0 || s.table.hasQueries() }
+
+// runUnlocked releases the mutex during work.
+func (s *stream) runUnlocked(work func()) {
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	work()
+}
+
+func (s *stream) runReader() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for ctx := traffic.WithHoldTime(s.ctx, push.ReadTimeout); ctx.Err() == nil; {
+		switch {
+		case len(s.topicCounts) == 0 && !s.hasChanges() && !s.isQuerying:
+			s.streamID, s.cursor = 0, 0
+			s.readerWake.Wait()
+		case s.streamID == 0:
+			s.handleError(s.openStream())
+		default:
+			s.handleError(s.readEvents(ctx))
+		}
+		if s.isQuerying || s.hasChanges() {
+			s.querierWake.Signal()
+		}
+	}
+}
+
+func (s *stream) handleError(err error) {
+	if err == nil || errors.Is(err, errStreamClosed) {
+		return
+	}
+	if !errors.Is(err, shard.ErrOverloaded) {
+		s.table.failQueries(err)
+	}
+	s.runUnlocked(func() { shard.SleepContext(s.ctx, RetryDelay) })
+}
+
+func (s *stream) openStream() (err error) {
+	request := &servicepb.OpenStreamRequest{StreamId: rand.Uint64() | 1, Topics: slices.Collect(maps.Keys(s.topicCounts))}
+	if s.id.Kind() == shard.KindGroup { // Only the leader of an account shard has events.
+		request.Cursor = s.cursor
+	}
+	s.unfollowedTopics = nil
+	var response *servicepb.OpenStreamResponse
+	s.runUnlocked(func() { response, err = servicepb.OpenStream.Call(s.ctx, s.hub.config.Router, s.id, request) })
+	if err != nil {
+		return err
+	}
+	s.streamID, s.position, s.cursor = request.StreamId, response.Position, response.Cursor
+	if !response.IsResumed {
+		s.table.resetTopics()
+	}
+	return nil
+}
+
+func (s *stream) readEvents(ctx context.Context) (err error) {
+	request := &servicepb.ReadStreamRequest{StreamId: s.streamID, Position: s.position}
+	var response servicepb.ReadStreamResponse
+	var events []servicepb.StreamEvent
+	s.runUnlocked(func() { events, err = s.fetchEvents(ctx, request, &response) })
+	if err != nil || response.IsClosed {
+		s.streamID = 0
+		return err
+	}
+	now := s.hub.config.ReadClock()
+	for index := range events {
+		s.table.applyEvent(&events[index], now)
+	}
+	s.position = response.Position
+	if response.Cursor != 0 {
+		s.cursor = response.Cursor
+	}
+	return nil
+}
+
+func (s *stream) fetchEvents(ctx context.Context, request *servicepb.ReadStreamRequest, response *servicepb.ReadStreamResponse) ([]servicepb.StreamEvent, error) {
+	payload, _ := request.MarshalVT()
+	reply, err := s.hub.config.Router.Call(ctx, s.id, servicepb.MethodReadStream, payload)
+	if err == nil {
+		err = response.UnmarshalVT(reply)
+	}
+	events := make([]servicepb.StreamEvent, len(response.Events))
+	for index := 0; index < len(events) && err == nil; index++ {
+		err = events[index].UnmarshalVT(response.Events[index])
+	}
+	return events, err
+}
+
+func (s *stream) runQuerier() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for requestNumber := uint64(1); s.ctx.Err() == nil; requestNumber++ {
+		if s.streamID == 0 || !s.hasChanges() {
+			s.querierWake.Wait()
+			continue
+		}
+		nextTime := time.Now().Add(queryInterval)
+		s.isQuerying = true
+		s.handleError(s.sendBatch(requestNumber))
+		s.isQuerying = false
+		s.runUnlocked(func() { shard.SleepContext(s.ctx, time.Until(nextTime)) })
+	}
+}
+
+func (s *stream) sendBatch(requestNumber uint64) error {
+	unfollowed := slices.DeleteFunc(s.unfollowedTopics, func(topic push.Topic) bool { return s.topicCounts[topic] > 0 })
+	s.unfollowedTopics = nil
+	queries, finishBatch := s.table.takeBatch()
+	heads, err := s.queryHeads(&servicepb.FollowRequest{
+		StreamId: s.streamID, RequestNumber: requestNumber, UnfollowedTopics: unfollowed, Heads: queries,
+	})
+	if err != nil {
+		s.unfollowedTopics = append(s.unfollowedTopics, unfollowed...)
+	}
+	finishBatch(heads, err)
+	return err
+}
+
+// queryHeads returns once the events that precede the heads are applied.
+func (s *stream) queryHeads(request *servicepb.FollowRequest) (_ *servicepb.HeadsResponse, err error) {
+	var response *servicepb.FollowResponse
+	heads := &servicepb.HeadsResponse{}
+	s.runUnlocked(func() {
+		response, err = servicepb.FollowTopics.Call(s.ctx, s.hub.config.Router, s.id, request)
+		if err == nil {
+			err = heads.UnmarshalVT(response.Heads)
+		}
+	})
+	for ; err == nil; s.querierWake.Wait() {
+		if response.IsClosed || s.streamID != request.StreamId || s.ctx.Err() != nil {
+			return nil, errStreamClosed
+		} else if s.position >= response.Position {
+			return heads, nil
+		}
+	}
+	return nil, err
+}
+
+// takeElements removes up to limit elements from the front of queue.
+func takeElements[T any](queue *[]T, limit int) []T {
+	taken := *queue
+	if len(taken) <= limit {
+		*queue = nil
+		return taken
+	}
+	*queue = taken[limit:]
+	return taken[:limit:limit]
+}

@@ -1,0 +1,47 @@
+package fanout
+
+import (
+	"korvel.example/korvel/internal/wirefield"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+var (
+	fieldGroupUpdates      = wirefield.FindNumber(&korvelv1.ServerFrame{}, "group_updates")
+	fieldAccountUpdates    = wirefield.FindNumber(&korvelv1.ServerFrame{}, "account_updates")
+	fieldGroupID           = wirefield.FindNumber(&korvelv1.GroupUpdate{}, "group_id")
+	fieldHeadSequence      = wirefield.FindNumber(&korvelv1.GroupUpdate{}, "head_sequence")
+	fieldRecords           = wirefield.FindNumber(&korvelv1.GroupUpdate{}, "records")
+	fieldGroupSessionIDs   = wirefield.FindNumber(&korvelv1.GroupUpdate{}, "session_ids")
+	fieldAccountSessionIDs = wirefield.FindNumber(&korvelv1.AccountUpdate{}, "session_ids")
+)
+
+// update is a korvelv1.GroupUpdate without session IDs. It is immutable, and shared by its recipients.
+type update struct {
+	id GroupID
+	// It stands for the records in (after, head]. With none it is a notification.
+	after, head uint64
+	// isMessage permits batching. A device that lacks a commit loses its next epoch race.
+	isMessage bool
+	// isImmediate marks an update that a revocation waits for.
+	isImmediate bool
+	// refreshedUsers is GroupEvent.refreshed_users.
+	refreshedUsers []string
+	// encoded is nil if the gateway lacks the records.
+	encoded []byte
+}
+
+// newRecordUpdate returns the update of the encoded record at sequence.
+func newRecordUpdate(id GroupID, sequence uint64, record []byte) *update {
+	const maxOverheadBytes = 36
+	encoded := appendNotification(make([]byte, 0, maxOverheadBytes+len(record)), id, sequence)
+	encoded = wirefield.AppendMessage(encoded, fieldRecords, record, nil)
+	return &update{id: id, after: sequence - 1, head: sequence, encoded: encoded}
+}
+
+func appendNotification(output []byte, id GroupID, head uint64) []byte {
+	return wirefield.AppendVarint(wirefield.AppendMessage(output, fieldGroupID, id[:], nil), fieldHeadSequence, head)
+}
+
+func appendSessionID(sessionIDs []byte, s *Subscriber) []byte {
+	return wirefield.AppendVarint(sessionIDs, fieldGroupSessionIDs, uint64(s.SessionID))
+}

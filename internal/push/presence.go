@@ -1,0 +1,111 @@
+package push
+
+import (
+	"context"
+	"crypto/ed25519"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/wirefield"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	presenceTimeout = time.Second
+	// reopenTimeout is the time in which the gateways open their streams at a new leader.
+	reopenTimeout = 4 * ReadTimeout
+	// memberPushTimeout is how long PushToOneMember waits for one gateway.
+	memberPushTimeout = 200 * time.Millisecond
+)
+
+func (s *service) listFollowingNodes(key []byte) (nodes []shard.NodeID) {
+	topic := ComputeTopic(key)
+	for _, candidate := range s.streams {
+		if candidate.isFollowing(topic) && !slices.Contains(nodes, candidate.node) {
+			nodes = append(nodes, candidate.node)
+		}
+	}
+	return nodes
+}
+
+// IsOnline reports whether some gateway probably has an active session of user.
+func (p *Publisher) IsOnline(id shard.ID, user string) bool {
+	s := p.lockService(id)
+	defer s.mutex.Unlock()
+	return len(s.listFollowingNodes([]byte(user))) > 0
+}
+
+// GetPresence returns the keys of the active devices of user that have a session. Unless isKnown is
+// set, there may be others. This node must lead the account shard id.
+func (p *Publisher) GetPresence(ctx context.Context, id shard.ID, user string) (deviceKeys [][]byte, isKnown bool) {
+	keysOfUser, isKnown := p.queryGateways(traffic.WithClass(ctx, traffic.Revocation), id, []string{user})
+	return keysOfUser[user], isKnown
+}
+
+// ListConnectedDevices is GetPresence for several users. It omits the devices of a gateway that does
+// not answer.
+func (p *Publisher) ListConnectedDevices(ctx context.Context, id shard.ID, users []string) map[string][][]byte {
+	keysOfUser, _ := p.queryGateways(ctx, id, users)
+	return keysOfUser
+}
+
+func (p *Publisher) queryGateways(ctx context.Context, id shard.ID, users []string) (_ map[string][][]byte, isComplete bool) {
+	s, usersOfNode := p.lockService(id), map[shard.NodeID][]string{}
+	for _, user := range users {
+		for _, node := range s.listFollowingNodes([]byte(user)) {
+			usersOfNode[node] = append(usersOfNode[node], user)
+		}
+	}
+	isComplete = !s.leaderTime.IsZero() && time.Since(s.leaderTime) >= reopenTimeout
+	s.mutex.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, presenceTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	keysOfUser := map[string][][]byte{}
+	for node, nodeUsers := range usersOfNode {
+		calls.Go(func() {
+			var devices servicepb.ConnectedDevices
+			request := wirefield.EncodeMessage(&servicepb.UserList{Users: nodeUsers})
+			reply, err := s.router.CallNode(ctx, node, servicepb.NodeMethodListConnectedDevices, request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil || devices.UnmarshalVT(reply) != nil || len(devices.DeviceKeys) != len(nodeUsers) {
+				isComplete = false
+				return
+			}
+			for index, user := range nodeUsers {
+				keysOfUser[user] = slices.AppendSeq(keysOfUser[user], slices.Chunk(devices.DeviceKeys[index], ed25519.PublicKeySize))
+			}
+		})
+	}
+	calls.Wait()
+	return keysOfUser, isComplete
+}
+
+// PushToOneMember pushes update to one connected device of a member of the group update.GroupId, after
+// the records that the device lacks. It returns that member, or "" if none outside excludedUsers is
+// available. The push may be lost. This node must lead the group shard id.
+func (p *Publisher) PushToOneMember(ctx context.Context, id shard.ID, update *korvelv1.GroupUpdate, excludedUsers []string) string {
+	s := p.lockService(id)
+	nodes := s.listFollowingNodes(update.GroupId)
+	s.mutex.Unlock()
+	rand.Shuffle(len(nodes), reflect.Swapper(nodes))
+	request := wirefield.EncodeMessage(&servicepb.MemberPushRequest{Update: update, ExcludedUsers: excludedUsers})
+	for _, node := range nodes {
+		callContext, cancel := context.WithTimeout(traffic.WithClass(ctx, traffic.Revocation), memberPushTimeout)
+		user, err := s.router.CallNode(callContext, node, servicepb.NodeMethodPushToMember, request)
+		cancel()
+		if err == nil && len(user) > 0 {
+			return string(user)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,32 @@
+// Package wirefield builds protobuf encodings from parts that are already encoded. Concatenating
+// encodings merges their fields, so a shared message gets each recipient's fields as a suffix.
+package wirefield
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// FindNumber returns the number of the field name of message.
+func FindNumber(message proto.Message, name protoreflect.Name) protowire.Number {
+	return message.ProtoReflect().Descriptor().Fields().ByName(name).Number()
+}
+
+// EncodeMessage returns the encoding of message. Generated MarshalVT methods never fail.
+func EncodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	encoded, _ := message.MarshalVT()
+	return encoded
+}
+
+// AppendVarint appends an integer field.
+func AppendVarint(output []byte, number protowire.Number, value uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(output, number, protowire.VarintType), value)
+}
+
+// AppendMessage appends the message field whose encoding is body followed by suffix.
+func AppendMessage(output []byte, number protowire.Number, body, suffix []byte) []byte {
+	output = protowire.AppendTag(output, number, protowire.BytesType)
+	output = protowire.AppendVarint(output, uint64(len(body)+len(suffix)))
+	return append(append(output, body...), suffix...)
+}
