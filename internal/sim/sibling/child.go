@@ -259,6 +259,6 @@ type Config struct {
 	CoreCount     int
 	RoundTrip     time.Duration
 	MbitPerSecond float64
-	// IsPortable denies the process the instructions that a phone lacks.
+	// IsPortable denies the process the vector instructions that a phone lacks.
 	IsPortable bool
 }

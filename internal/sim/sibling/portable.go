@@ -8,10 +8,9 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// portableSettings hides the x86 extensions for which a phone has no counterpart: vectors wider than
-// 128 bits, on which all of Korvel's assembly depends, and the multiplication with two carry chains. A
-// phone has instructions for AES, GHASH and SHA-256, so those stay.
-const portableSettings = "cpu.avx2=off,cpu.avx512f=off,cpu.avx512bw=off,cpu.avx512dq=off,cpu.avx512vl=off,cpu.adx=off,cpu.bmi2=off"
+// portableSettings hides the vector extensions for which a phone has no counterpart, and on which all of
+// Korvel's assembly depends. A phone has instructions for AES, GHASH and SHA-256, so those stay.
+const portableSettings = "cpu.avx2=off,cpu.avx512f=off,cpu.avx512bw=off,cpu.avx512dq=off,cpu.avx512vl=off"
 
 // buildPortableEnvironment returns the environment entries of a process with Config.IsPortable.
 func buildPortableEnvironment() []string {
@@ -23,8 +22,8 @@ func buildPortableEnvironment() []string {
 
 // checkPortable returns an error if portableSettings has not taken effect in this process.
 func checkPortable() error {
-	if cpu.X86.HasAVX2 || cpu.X86.HasAVX512F || cpu.X86.HasADX || cpu.X86.HasBMI2 {
-		return errors.New(`sibling_cryptography is "portable", but the process can use AVX2, AVX-512, ADX or BMI2`)
+	if cpu.X86.HasAVX2 || cpu.X86.HasAVX512F {
+		return errors.New(`sibling_cryptography is "portable", but the process can use AVX2 or AVX-512`)
 	}
 	return nil
 }
