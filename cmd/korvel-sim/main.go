@@ -1,5 +1,5 @@
 // Command korvel-sim runs workloads against a Korvel cluster and checks the recorded client
-// histories against the promises P1-P7. See docs/workloads.md.
+// histories against the promises P1-P8. See docs/workloads.md.
 package main
 
 import (

@@ -1,13 +1,11 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"korvel.example/korvel/internal/sim/history"
 )
-
-// retainedJoinCount is the number of a user's latest joins of a group that a device can follow.
-const retainedJoinCount = 7
 
 // GapCause is the reason for which a device could not read a message.
 type GapCause string
@@ -17,7 +15,6 @@ const (
 	GapNotMember       GapCause = "not_member"
 	GapMalformedCommit GapCause = "malformed_commit"
 	GapHijackedLeaf    GapCause = "hijacked_leaf"
-	GapExpiredJoin     GapCause = "expired_join"
 	GapCopiedStore     GapCause = "copied_store"
 	// GapUnexplained violates P7.
 	GapUnexplained GapCause = "unexplained"
@@ -62,19 +59,9 @@ func (c *checker) listAccessChanges(g *group, user uint32) []accessChange {
 
 // findGapCause returns why a user with changes cannot read the message at sequence.
 func findGapCause(changes []accessChange, sequence uint64) GapCause {
-	laterJoinCount := 0
 	for _, change := range slices.Backward(changes) {
-		switch {
-		case change.sequence > sequence:
-			if change.cause == "" {
-				laterJoinCount++
-			}
-		case change.cause != "":
-			return change.cause
-		case laterJoinCount >= retainedJoinCount:
-			return GapExpiredJoin
-		default:
-			return GapUnexplained
+		if change.sequence <= sequence {
+			return cmp.Or(change.cause, GapUnexplained)
 		}
 	}
 	return GapNotMember

@@ -63,8 +63,7 @@ func TestGapNeedsACause(t *testing.T) {
 		"malformed message join message":                   {GapNotMember: 1, GapUnexplained: 1},
 		"join hijack message join message":                 {GapHijackedLeaf: 1, GapUnexplained: 1},
 		"join other_hijack message":                        {GapUnexplained: 1},
-		"join message" + strings.Repeat(" remove join", 6): {GapUnexplained: 1},
-		"join message" + strings.Repeat(" remove join", 7): {GapExpiredJoin: 1},
+		"join message" + strings.Repeat(" remove join", 7): {GapUnexplained: 1},
 	} {
 		result := checkHistory(t, buildGapHistory(script))
 		if !maps.Equal(result.GapCounts, expected) || result.ViolationCounts["P7"] != min(expected[GapUnexplained], 1) {
