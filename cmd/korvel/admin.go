@@ -20,7 +20,7 @@ import (
 	"korvel.example/korvel/internal/admin"
 	"korvel.example/korvel/internal/profile"
 	"korvel.example/korvel/internal/signin"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 const (
@@ -60,7 +60,7 @@ func newAdminError(exitCode int, format string, arguments ...any) error {
 type adminSession struct {
 	clientSession
 	token  string
-	client korvelv1.AdminClient
+	client korvelgrpc.AdminClient
 }
 
 func newAdminCommand() *cobra.Command {
@@ -106,7 +106,7 @@ func (s *adminSession) newSubcommand(use, short string, check cobra.PositionalAr
 		if s.token, err = s.fetchToken(command, cluster); err != nil {
 			return adminError{err, adminExitDenied}
 		}
-		s.client = korvelv1.NewAdminClient(connection)
+		s.client = korvelgrpc.NewAdminClient(connection)
 		return run(admin.AttachToken(command.Context(), s.token), arguments)
 	}}
 }

@@ -1,5 +1,5 @@
 // Package store holds a device's state: an ordered key-value store in memory or in an encrypted
-// SQLite file.
+// SQLite file. A browser (GOOS=js) has only the first.
 package store
 
 // Change sets Key to Value, or deletes Key when Value is nil.

@@ -34,10 +34,10 @@ type Config struct {
 	RebalancePeriod time.Duration
 	// TLS verifies the nodes. Nil uses the system's roots. NextProtos is ignored.
 	TLS *tls.Config
-	// UseGRPC carries the frames over gRPC instead of WebSocket. Turn it on behind a proxy that passes
-	// only gRPC. It is off by default because it doubles a node's memory for the connection and costs
-	// more CPU (journal/push-transport.md).
-	UseGRPC bool
+	// OpenStream replaces WebSocket. Set it to grpctransport.OpenStream behind a proxy that passes only
+	// gRPC. That is not the default because it doubles a node's memory for the connection and costs more
+	// CPU (journal/push-transport.md).
+	OpenStream OpenStreamFunc
 	// DialContext replaces the default dialer, which honours HTTPS_PROXY and NO_PROXY.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Observe, if set, is called after every transmission of a request. It must not block.

@@ -22,7 +22,7 @@ type connection struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	address string
-	stream  frameStream
+	stream  Stream
 	hello   *korvelv1.Hello
 	health  health
 	// suspected is signalled when health.isSuspect is set.
@@ -63,11 +63,11 @@ func (c *connection) open(config Config, nodes *dialer, timeout time.Duration) e
 }
 
 func (c *connection) openStream(config Config, socket net.Conn) (err error) {
-	open := c.openWebSocketStream
-	if config.UseGRPC {
-		open = c.openGRPCStream
+	open := config.OpenStream
+	if open == nil {
+		open = openWebSocket
 	}
-	if c.stream, err = open(config, socket); err != nil {
+	if c.stream, err = open(c.ctx, socket, c.address, config.TLS); err != nil {
 		return err
 	}
 	frame, err := c.receiveFrame()

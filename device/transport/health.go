@@ -73,6 +73,11 @@ type health struct {
 
 func (h *health) getLastReadTime() time.Duration { return time.Duration(h.lastReadTime.Load()) }
 
+func (h *health) recordRead() {
+	h.lastReadTime.Store(int64(traffic.ReadClock()))
+	h.isSuspect.Store(false)
+}
+
 // recordResponse ends the connection if its node has only refused requests for too long.
 func (c *connection) recordResponse(response *korvelv1.Response) {
 	switch h := &c.health; response.GetError().GetCode() {
@@ -101,8 +106,7 @@ type monitoredSocket struct {
 
 func (s monitoredSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
-	s.health.lastReadTime.Store(int64(traffic.ReadClock()))
-	s.health.isSuspect.Store(false)
+	s.health.recordRead()
 	return count, err
 }
 

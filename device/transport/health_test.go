@@ -15,7 +15,7 @@ import (
 
 // echoStream answers every request after a round trip, unless it is silent.
 type echoStream struct {
-	frameStream
+	Stream
 	conn         *connection
 	isSilent     atomic.Bool
 	requestCount atomic.Int64

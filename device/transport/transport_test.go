@@ -14,17 +14,21 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
+
+// OpenGRPCStream is set by the external test package, because grpctransport imports this one.
+var OpenGRPCStream OpenStreamFunc
 
 // fakeNode answers send requests with handleSend's code. Error_INTERNAL closes the stream instead.
 type fakeNode struct {
-	korvelv1.UnimplementedDeliveryServer
+	korvelgrpc.UnimplementedDeliveryServer
 	handleSend    func(*korvelv1.SendRequest) korvelv1.Error_Code
 	isolation     *korvelv1.Isolation
 	isUnavailable bool
 }
 
-func (n fakeNode) Exchange(stream korvelv1.Delivery_ExchangeServer) error {
+func (n fakeNode) Exchange(stream korvelgrpc.Delivery_ExchangeServer) error {
 	challenge, isAuthenticated := []byte("challenge"), false
 	reply := &korvelv1.ServerFrame{Hello: &korvelv1.Hello{Challenge: challenge}, Isolation: n.isolation}
 	for stream.Send(reply) == nil {
@@ -77,10 +81,10 @@ func startFakeNode(t *testing.T, node fakeNode) Config {
 		t.Fatal(err)
 	}
 	server := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(&certificates.TLS.Certificates[0])))
-	korvelv1.RegisterDeliveryServer(server, node)
+	korvelgrpc.RegisterDeliveryServer(server, node)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	return Config{Addresses: []string{listener.Addr().String()}, TLS: certificates.Client().Transport.(*http.Transport).TLSClientConfig, UseGRPC: true}
+	return Config{Addresses: []string{listener.Addr().String()}, TLS: certificates.Client().Transport.(*http.Transport).TLSClientConfig, OpenStream: OpenGRPCStream}
 }
 
 var (

@@ -56,7 +56,7 @@ func (s *Server) callAccount(ctx context.Context, user string, request *korvelv1
 	return response, checkResponse(response, err)
 }
 
-// RevokeDevice implements korvelv1.AdminServer.
+// RevokeDevice implements korvelgrpc.AdminServer.
 func (s *Server) RevokeDevice(ctx context.Context, request *korvelv1.RevokeDeviceRequest) (*korvelv1.RevocationStatus, error) {
 	body := &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: request.DeviceKey}}
 	if _, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: body}); err != nil {
@@ -65,14 +65,14 @@ func (s *Server) RevokeDevice(ctx context.Context, request *korvelv1.RevokeDevic
 	return s.GetRevocation(ctx, &korvelv1.GetDeviceRevocationRequest{User: request.User, DeviceKey: request.DeviceKey})
 }
 
-// GetRevocation implements korvelv1.AdminServer.
+// GetRevocation implements korvelgrpc.AdminServer.
 func (s *Server) GetRevocation(ctx context.Context, request *korvelv1.GetDeviceRevocationRequest) (*korvelv1.RevocationStatus, error) {
 	body := &korvelv1.Request_GetRevocation{GetRevocation: &korvelv1.GetRevocationRequest{DeviceKey: request.DeviceKey, ListPending: request.ListPending}}
 	response, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: body})
 	return response.GetRevocation(), err
 }
 
-// GetAccount implements korvelv1.AdminServer.
+// GetAccount implements korvelgrpc.AdminServer.
 func (s *Server) GetAccount(ctx context.Context, request *korvelv1.GetAccountRequest) (*korvelv1.AccountSummary, error) {
 	if _, err := s.authorizeCaller(ctx, request.User, request); err != nil {
 		return nil, err
@@ -84,7 +84,7 @@ func (s *Server) GetAccount(ctx context.Context, request *korvelv1.GetAccountReq
 	return summary, convertServiceError(err)
 }
 
-// DeactivateAccount implements korvelv1.AdminServer.
+// DeactivateAccount implements korvelgrpc.AdminServer.
 func (s *Server) DeactivateAccount(ctx context.Context, request *korvelv1.DeactivateAccountRequest) (*korvelv1.AccountSummary, error) {
 	caller, err := s.authorizeCaller(ctx, request.User, request)
 	if err != nil {
@@ -96,7 +96,7 @@ func (s *Server) DeactivateAccount(ctx context.Context, request *korvelv1.Deacti
 	return s.GetAccount(ctx, &korvelv1.GetAccountRequest{User: request.User})
 }
 
-// FindUsers implements korvelv1.AdminServer.
+// FindUsers implements korvelgrpc.AdminServer.
 func (s *Server) FindUsers(ctx context.Context, request *korvelv1.FindUsersRequest) (*korvelv1.FindUsersResponse, error) {
 	if err := s.checkListRequest(ctx, request, &request.Limit); err != nil {
 		return nil, err
@@ -108,7 +108,7 @@ func (s *Server) FindUsers(ctx context.Context, request *korvelv1.FindUsersReque
 	return &korvelv1.FindUsersResponse{Users: users}, err
 }
 
-// ReadAuditLog implements korvelv1.AdminServer.
+// ReadAuditLog implements korvelgrpc.AdminServer.
 func (s *Server) ReadAuditLog(ctx context.Context, request *korvelv1.ReadAuditLogRequest) (*korvelv1.ReadAuditLogResponse, error) {
 	if err := s.checkListRequest(ctx, request, &request.Limit); err != nil {
 		return nil, err

@@ -18,7 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"korvel.example/korvel/internal/signin"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 const (
@@ -46,7 +46,7 @@ func NewConsole(server *Server, clientSecret string) http.Handler {
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.Handle("POST /api/BeginSignIn", jsonHandler(c.beginSignIn))
 	mux.Handle("POST /api/FinishSignIn", jsonHandler(c.finishSignIn))
-	for _, method := range korvelv1.Admin_ServiceDesc.Methods {
+	for _, method := range korvelgrpc.Admin_ServiceDesc.Methods {
 		mux.Handle("POST /api/"+method.MethodName, c.adaptMethod(method))
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -2,18 +2,14 @@ package admin_test
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/tls"
-	"encoding/base64"
 	"flag"
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
+	"korvel.example/korvel/internal/browsertest"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/signin"
 )
@@ -27,23 +23,8 @@ type browser struct {
 
 // openConsole starts Chromium on the first node's console, trusting only that node's key.
 func openConsole(t *testing.T) browser {
-	path, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not on PATH")
-	}
 	address := shared.Cluster.Nodes()[0].WebAddress
-	connection, err := tls.Dial("tcp", address, shared.Cluster.ClientTLSConfig())
-	requireNoError(t, err)
-	defer connection.Close()
-	keyDigest := sha256.Sum256(connection.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo)
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1280, 900),
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"),
-		chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(keyDigest[:])))
-	ctx, cancelAllocator := chromedp.NewExecAllocator(newTestContext(t), options...)
-	t.Cleanup(cancelAllocator)
-	ctx, cancelBrowser := chromedp.NewContext(ctx)
-	t.Cleanup(cancelBrowser)
+	ctx := browsertest.StartChromium(newTestContext(t), t, shared.Cluster.ClientTLSConfig(), address)
 	requireNoError(t, chromedp.Do(ctx, chromedp.Navigate("https://"+address)))
 	return browser{t, ctx}
 }
@@ -55,10 +36,7 @@ func (b browser) clickElement(selector string) {
 
 func (b browser) waitForText(selector, expected string) {
 	b.Helper()
-	if _, err := chromedp.Run(b.ctx, chromedp.Poll[bool](fmt.Sprintf("document.querySelector(%q).innerText.includes(%q)", selector, expected))); err != nil {
-		text, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.body.innerText"))
-		b.Fatalf("%s does not contain %q: %v\n%s", selector, expected, err, text)
-	}
+	browsertest.WaitForText(b.ctx, b.T, selector, expected)
 }
 
 // signInAs signs in at the development issuer and waits until resultSelector is visible.

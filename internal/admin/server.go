@@ -16,6 +16,7 @@ import (
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 // Config holds what a Server needs from its node.
@@ -31,9 +32,9 @@ const (
 	maxConcurrentLists = 4
 )
 
-// Server implements korvelv1.AdminServer. It holds no session, so any node can serve any call.
+// Server implements korvelgrpc.AdminServer. It holds no session, so any node can serve any call.
 type Server struct {
-	korvelv1.UnimplementedAdminServer
+	korvelgrpc.UnimplementedAdminServer
 	config    Config
 	listSlots *semaphore.Weighted
 }
@@ -94,7 +95,7 @@ func convertServiceError(err error) error {
 	return status.Error(code, converted.Message)
 }
 
-// GetClusterHealth implements korvelv1.AdminServer.
+// GetClusterHealth implements korvelgrpc.AdminServer.
 func (s *Server) GetClusterHealth(ctx context.Context, request *korvelv1.GetClusterHealthRequest) (*korvelv1.ClusterHealth, error) {
 	if _, err := s.admitCall(ctx, request); err != nil {
 		return nil, err

@@ -20,6 +20,7 @@ import (
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 var shared *fixture.Fixture
@@ -69,7 +70,7 @@ func TestEveryMethodNeedsAnAdministrator(t *testing.T) {
 		admin.AttachToken(newTestContext(t), "a.b.c"): codes.Unauthenticated,
 		newSignedInContext(t, "ama"):                  codes.PermissionDenied,
 	} {
-		for _, method := range korvelv1.Admin_ServiceDesc.Methods {
+		for _, method := range korvelgrpc.Admin_ServiceDesc.Methods {
 			empty := &korvelv1.GetClusterHealthRequest{}
 			if err := connection.Invoke(ctx, "/korvel.v1.Admin/"+method.MethodName, empty, empty); status.Code(err) != expected {
 				t.Errorf("%s returned %v, expected code %s", method.MethodName, err, expected)
@@ -79,7 +80,7 @@ func TestEveryMethodNeedsAnAdministrator(t *testing.T) {
 }
 
 func TestInvalidRequestsGetTypedErrors(t *testing.T) {
-	client, ctx := korvelv1.NewAdminClient(dialNode(t)), newSignedInContext(t, signin.DevelopmentAdministrator)
+	client, ctx := korvelgrpc.NewAdminClient(dialNode(t)), newSignedInContext(t, signin.DevelopmentAdministrator)
 	getCode := func(_ any, err error) codes.Code { return status.Code(err) }
 	for expected, results := range map[codes.Code][]codes.Code{
 		codes.InvalidArgument: {
@@ -103,7 +104,7 @@ func TestInvalidRequestsGetTypedErrors(t *testing.T) {
 }
 
 func TestListsAreMergedAcrossShards(t *testing.T) {
-	client, ctx := korvelv1.NewAdminClient(dialNode(t)), newSignedInContext(t, signin.DevelopmentAdministrator)
+	client, ctx := korvelgrpc.NewAdminClient(dialNode(t)), newSignedInContext(t, signin.DevelopmentAdministrator)
 	var users []string
 	for index := range 9 {
 		users = append(users, fmt.Sprint("listed-", index))

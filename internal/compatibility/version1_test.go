@@ -28,6 +28,7 @@ import (
 	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 const (
@@ -179,7 +180,7 @@ func (a *archive) fetchRevocation(storeName string) *korvelv1.RevocationStatus {
 	key := a.getDeviceID(storeName)
 	ctx := metadata.AppendToOutgoingContext(a.ctx, "authorization", "Bearer "+token)
 	request := &korvelv1.GetDeviceRevocationRequest{User: user, DeviceKey: key[:]}
-	status, err := korvelv1.NewAdminClient(channel).GetRevocation(ctx, request)
+	status, err := korvelgrpc.NewAdminClient(channel).GetRevocation(ctx, request)
 	a.requireNoError(err)
 	return status
 }

@@ -19,10 +19,12 @@ import (
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/device/transport/grpctransport"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 const testTimeout = 2 * time.Minute
@@ -190,8 +192,8 @@ func (s *crashingStore) Write(changes []store.Change) error {
 
 // proxy forwards a device's stream to the cluster and lets a test edit the server's frames.
 type proxy struct {
-	korvelv1.UnimplementedDeliveryServer
-	upstream korvelv1.DeliveryClient
+	korvelgrpc.UnimplementedDeliveryServer
+	upstream korvelgrpc.DeliveryClient
 	client   *transport.Client
 
 	mutex     sync.Mutex
@@ -201,14 +203,14 @@ type proxy struct {
 func (h *harness) startProxy() *proxy {
 	channel, err := grpc.NewClient(cluster.ClientAddresses()[0], grpc.WithTransportCredentials(credentials.NewTLS(cluster.ClientTLSConfig())))
 	h.requireNoError(err)
-	p, handler := &proxy{upstream: korvelv1.NewDeliveryClient(channel)}, grpc.NewServer()
-	korvelv1.RegisterDeliveryServer(handler, p)
+	p, handler := &proxy{upstream: korvelgrpc.NewDeliveryClient(channel)}, grpc.NewServer()
+	korvelgrpc.RegisterDeliveryServer(handler, p)
 	server := httptest.NewUnstartedServer(handler)
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	p.client = transport.Dial(transport.Config{
-		UseGRPC:   true,
-		Addresses: []string{server.Listener.Addr().String()}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig,
+		OpenStream: grpctransport.OpenStream,
+		Addresses:  []string{server.Listener.Addr().String()}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig,
 	})
 	h.Cleanup(func() {
 		p.client.Close()
@@ -242,7 +244,7 @@ func (p *proxy) setRecordEditor(edit func(*korvelv1.Record)) {
 	})
 }
 
-func (p *proxy) Exchange(downstream korvelv1.Delivery_ExchangeServer) error {
+func (p *proxy) Exchange(downstream korvelgrpc.Delivery_ExchangeServer) error {
 	upstream, err := p.upstream.Exchange(downstream.Context())
 	if err != nil {
 		return err

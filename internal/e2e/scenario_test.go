@@ -24,6 +24,7 @@ import (
 	"korvel.example/korvel/internal/sim/link"
 	"korvel.example/korvel/internal/sim/stolen"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 // testTimeout only ends a test that is stuck.
@@ -253,14 +254,14 @@ func (s *scenario) waitForAgreement(siblings ...*fixture.Device) {
 	})
 }
 
-func (s *scenario) dialAdmin() (context.Context, korvelv1.AdminClient) {
+func (s *scenario) dialAdmin() (context.Context, korvelgrpc.AdminClient) {
 	token, err := s.Cluster.SignIn(signin.DevelopmentAdministrator)(s.ctx, "unused")
 	s.requireNoError(err)
 	channel, err := grpc.NewClient(s.Cluster.ClientAddresses()[0],
 		grpc.WithTransportCredentials(credentials.NewTLS(s.Cluster.ClientTLSConfig())))
 	s.requireNoError(err)
 	s.t.Cleanup(func() { channel.Close() })
-	return metadata.AppendToOutgoingContext(s.ctx, "authorization", "Bearer "+token), korvelv1.NewAdminClient(channel)
+	return metadata.AppendToOutgoingContext(s.ctx, "authorization", "Bearer "+token), korvelgrpc.NewAdminClient(channel)
 }
 
 // revokeAsAdministrator revokes target and returns a function that reads the revocation's status.

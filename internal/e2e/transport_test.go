@@ -3,12 +3,12 @@ package e2e
 import (
 	"crypto/rand"
 	"crypto/tls"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/device/transport/grpctransport"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/link"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -44,14 +44,16 @@ func TestRevocationPassesSlowUploadWhichCompletes(t *testing.T) {
 	}
 }
 
+var streamOpeners = map[string]transport.OpenStreamFunc{"WebSocket": nil, "gRPC": grpctransport.OpenStream}
+
 // A revocation's own requests, and those of earlier SDKs, are not fragmented.
 func TestFrameThatOutlastsTheReadTimeoutIsAnswered(t *testing.T) {
-	for _, useGRPC := range []bool{false, true} {
-		t.Run(fmt.Sprint("gRPC=", useGRPC), func(t *testing.T) {
+	for name, openStream := range streamOpeners {
+		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, nil)
 			secrets, err := s.laptop.ExportSecrets()
 			s.requireNoError(err)
-			client := s.Dial(transport.Config{UseGRPC: useGRPC, DialContext: link.New(0, slowLinkMbit).DialContext})
+			client := s.Dial(transport.Config{OpenStream: openStream, DialContext: link.New(0, slowLinkMbit).DialContext})
 			request := &korvelv1.Request{GroupId: make([]byte, 60_000), Body: &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{}}}
 			_, err = client.OpenSession(s.user, secrets.DeviceKey, transport.Handler{}).CallOnce(s.ctx, request)
 			if korvelv1.GetErrorCode(err) != korvelv1.Error_INVALID_ARGUMENT {
@@ -62,11 +64,11 @@ func TestFrameThatOutlastsTheReadTimeoutIsAnswered(t *testing.T) {
 }
 
 func TestClientThatOffersHTTP2ConnectsAndResumesTLS(t *testing.T) {
-	for _, useGRPC := range []bool{false, true} {
-		t.Run(fmt.Sprint("gRPC=", useGRPC), func(t *testing.T) {
+	for name, openStream := range streamOpeners {
+		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, nil)
 			var hasResumed atomic.Bool
-			config := transport.Config{UseGRPC: useGRPC, Addresses: s.Cluster.ClientAddresses()[:1], TLS: s.Cluster.ClientTLSConfig().Clone()}
+			config := transport.Config{OpenStream: openStream, Addresses: s.Cluster.ClientAddresses()[:1], TLS: s.Cluster.ClientTLSConfig().Clone()}
 			config.TLS.NextProtos = []string{"h2", "http/1.1"}
 			config.TLS.VerifyConnection = func(state tls.ConnectionState) error {
 				hasResumed.Store(state.DidResume)

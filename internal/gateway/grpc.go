@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 // newGRPCServer returns a server for sockets, which are encrypted already.
 func newGRPCServer(g *Gateway) *grpc.Server {
 	server := grpc.NewServer(
-		grpc.ForceServerCodecV2(korvelv1.Codec{}),
+		grpc.ForceServerCodecV2(korvelgrpc.Codec{}),
 		grpc.InTapHandle(countCall),
 		grpc.MaxRecvMsgSize(korvelv1.MaxFrameBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerSocket),
@@ -37,7 +38,7 @@ func newGRPCServer(g *Gateway) *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 10 * time.Second}),
 	)
-	korvelv1.RegisterDeliveryServer(server, deliveryServer{gateway: g})
+	korvelgrpc.RegisterDeliveryServer(server, deliveryServer{gateway: g})
 	return server
 }
 
@@ -54,11 +55,11 @@ func countCall(ctx context.Context, _ *tap.Info) (context.Context, error) {
 }
 
 type deliveryServer struct {
-	korvelv1.UnimplementedDeliveryServer
+	korvelgrpc.UnimplementedDeliveryServer
 	gateway *Gateway
 }
 
-func (s deliveryServer) Exchange(stream korvelv1.Delivery_ExchangeServer) error {
+func (s deliveryServer) Exchange(stream korvelgrpc.Delivery_ExchangeServer) error {
 	adapter := &grpcStream{stream: stream, socket: getSocket(stream.Context()), causes: make(chan error, 1)}
 	s.gateway.AcceptStream(adapter)
 	err := <-adapter.causes
@@ -93,7 +94,7 @@ func (s *grpcStream) WriteFrame(frame []byte) error {
 	return s.stream.SendMsg(new(encodedFrame(bytes.Clone(frame)))) // gRPC writes it later
 }
 
-// encodedFrame passes through korvelv1.Codec unchanged.
+// encodedFrame passes through korvelgrpc.Codec unchanged.
 type encodedFrame []byte
 
 func (f *encodedFrame) MarshalVT() ([]byte, error) { return *f, nil }

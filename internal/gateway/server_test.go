@@ -18,6 +18,7 @@ import (
 	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 var transportNames = []string{"grpc", "websocket"}
@@ -76,7 +77,7 @@ func dialGRPC(ctx context.Context, address string, config *tls.Config) (*network
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = channel.Close() })
-	stream, err := korvelv1.NewDeliveryClient(channel).Exchange(ctx, grpc.ForceCodecV2(korvelv1.Codec{}))
+	stream, err := korvelgrpc.NewDeliveryClient(channel).Exchange(ctx, grpc.ForceCodecV2(korvelgrpc.Codec{}))
 	return &networkClient{
 		writeFrame: func(frame []byte) error { return stream.SendMsg((*encodedFrame)(&frame)) },
 		readFrame:  func(frame *korvelv1.ServerFrame) error { return stream.RecvMsg(frame) },

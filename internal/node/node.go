@@ -32,7 +32,7 @@ import (
 	"korvel.example/korvel/internal/shard/rafthost"
 	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/internal/wake"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 const (
@@ -230,7 +230,7 @@ func (n *node) startServers(listener net.Listener) error {
 	n.server = gateway.NewServer(n.gateway, listener, n.secrets.newClientTLSConfig())
 	healthpb.RegisterHealthServer(n.server.GRPC, healthServer{node: n})
 	adminServer := admin.NewServer(admin.Config{Router: n.member.Router(), SignIn: n.signIn, GetClusterStatus: n.member.GetStatus})
-	korvelv1.RegisterAdminServer(n.server.GRPC, adminServer)
+	korvelgrpc.RegisterAdminServer(n.server.GRPC, adminServer)
 	reflection.Register(n.server.GRPC)
 	go n.server.Serve()
 	console := admin.NewConsole(adminServer, n.config.SignIn.ClientSecret)

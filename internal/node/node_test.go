@@ -17,6 +17,7 @@ import (
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/device/transport/grpctransport"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
@@ -47,7 +48,9 @@ func startFixture(t *testing.T, options localcluster.Options) (context.Context, 
 func enrolUser(ctx context.Context, t *testing.T, f *fixture.Fixture, user string) *fixture.Device {
 	t.Helper()
 	config := f.BuildConfig(user, "phone")
-	config.Client = f.Dial(transport.Config{UseGRPC: user == "receiver"})
+	if user == "receiver" {
+		config.Client = f.Dial(transport.Config{OpenStream: grpctransport.OpenStream})
+	}
 	enrolled, err := f.StartDevice(ctx, deviceengine.Enrol, config)
 	requireNoError(t, err)
 	return enrolled

@@ -14,6 +14,7 @@ import (
 
 	"korvel.example/korvel/internal/profile"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 const (
@@ -35,7 +36,7 @@ type Config struct {
 // Connection is one gRPC stream over TLS. It is safe for concurrent use.
 type Connection struct {
 	issuerURL string
-	stream    korvelv1.Delivery_ExchangeClient
+	stream    korvelgrpc.Delivery_ExchangeClient
 	hello     *korvelv1.Hello
 	sendMutex sync.Mutex
 	callCount atomic.Uint64
@@ -69,13 +70,13 @@ func openConnection(ctx context.Context, config Config, address string) (*Connec
 	}
 	client, err := grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(korvelv1.Codec{}), grpc.MaxCallRecvMsgSize(korvelv1.MaxFrameBytes)))
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(korvelgrpc.Codec{}), grpc.MaxCallRecvMsgSize(korvelv1.MaxFrameBytes)))
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = client.Close() })
 	c := &Connection{issuerURL: config.Profile.IssuerURL}
-	if c.stream, err = korvelv1.NewDeliveryClient(client).Exchange(ctx); err != nil {
+	if c.stream, err = korvelgrpc.NewDeliveryClient(client).Exchange(ctx); err != nil {
 		return nil, err
 	}
 	frame, err := c.stream.Recv()

@@ -18,11 +18,12 @@ import (
 	"korvel.example/korvel/internal/admin"
 	"korvel.example/korvel/internal/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 func TestAdminRequests(t *testing.T) {
 	l := startLimitTest(t)
-	client := korvelv1.NewAdminClient(l.dialGRPC())
+	client := korvelgrpc.NewAdminClient(l.dialGRPC())
 	ctx := admin.AttachToken(l.ctx, requireValue(l.Cluster.SignIn(signin.DevelopmentAdministrator)(l.ctx, "nonce")))
 	getError := func(_ any, err error) error { return err }
 	for limit, err := range map[string]error{
@@ -36,7 +37,7 @@ func TestAdminRequests(t *testing.T) {
 		}
 	}
 	l.runConcurrently(500, func(int) error {
-		return getError(korvelv1.NewAdminClient(l.dialGRPC()).FindUsers(ctx, &korvelv1.FindUsersRequest{}))
+		return getError(korvelgrpc.NewAdminClient(l.dialGRPC()).FindUsers(ctx, &korvelv1.FindUsersRequest{}))
 	})
 }
 
@@ -44,7 +45,7 @@ func TestLargeAdminRequestsWithoutToken(t *testing.T) {
 	l, request := startLimitTest(t), &korvelv1.FindUsersRequest{Prefix: strings.Repeat("x", 8<<20)}
 	l.runConcurrently(200, func(int) error {
 		connection := l.dialGRPC()
-		_, err := korvelv1.NewAdminClient(connection).FindUsers(l.ctx, request)
+		_, err := korvelgrpc.NewAdminClient(connection).FindUsers(l.ctx, request)
 		if code := status.Code(err); code != codes.InvalidArgument && code != codes.Unavailable {
 			t.Errorf("error is %v, expected a refusal or a closed connection", err)
 		}

@@ -19,6 +19,7 @@ import (
 	"korvel.example/korvel/internal/gateway"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 func generateDeviceKey() ed25519.PrivateKey {
@@ -116,7 +117,7 @@ func (l *limitTest) dialGRPC() *grpc.ClientConn {
 
 func TestStreamsOfConnection(t *testing.T) {
 	l := startLimitTest(t)
-	client := korvelv1.NewDeliveryClient(l.dialGRPC())
+	client := korvelgrpc.NewDeliveryClient(l.dialGRPC())
 	for range 16 {
 		requireValue(requireValue(client.Exchange(l.ctx)).Recv())
 	}

@@ -16,6 +16,7 @@ import (
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/sibling"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 const (
@@ -33,7 +34,7 @@ type administrator struct {
 	token      string
 }
 
-type administratorCall[T any] func(context.Context, korvelv1.AdminClient) (*T, error)
+type administratorCall[T any] func(context.Context, korvelgrpc.AdminClient) (*T, error)
 
 func (a *administrator) close() {
 	if a.connection != nil {
@@ -54,7 +55,7 @@ func attemptAsAdministrator[T any](ctx context.Context, a *administrator, call a
 			return nil, err
 		}
 	}
-	return call(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+a.token), korvelv1.NewAdminClient(a.connection))
+	return call(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+a.token), korvelgrpc.NewAdminClient(a.connection))
 }
 
 func callAsAdministrator[T any](ctx context.Context, a *administrator, call administratorCall[T]) (*T, error) {
@@ -80,7 +81,7 @@ func (r *revocation) newAdministrator() *administrator {
 }
 
 func (t *theft) fetchStatus(ctx context.Context, a *administrator, listPending bool) (*korvelv1.RevocationStatus, error) {
-	return callAsAdministrator(ctx, a, func(ctx context.Context, client korvelv1.AdminClient) (*korvelv1.RevocationStatus, error) {
+	return callAsAdministrator(ctx, a, func(ctx context.Context, client korvelgrpc.AdminClient) (*korvelv1.RevocationStatus, error) {
 		return client.GetRevocation(ctx, &korvelv1.GetDeviceRevocationRequest{User: t.getUserName(), DeviceKey: t.device.id[:], ListPending: listPending})
 	})
 }
@@ -89,7 +90,7 @@ func (t *theft) fetchStatus(ctx context.Context, a *administrator, listPending b
 func (t *theft) reportAsAdministrator(ctx context.Context) error {
 	a, start := t.newAdministrator(), time.Now()
 	defer a.close()
-	result, err := callAsAdministrator(ctx, a, func(ctx context.Context, client korvelv1.AdminClient) (*korvelv1.RevocationStatus, error) {
+	result, err := callAsAdministrator(ctx, a, func(ctx context.Context, client korvelgrpc.AdminClient) (*korvelv1.RevocationStatus, error) {
 		return client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: t.getUserName(), DeviceKey: t.device.id[:]})
 	})
 	for err == nil {

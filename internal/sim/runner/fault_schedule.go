@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/sim/workload"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 // faultNoticeTime is how long before a fault its target is printed again, since leaders move.
@@ -65,7 +66,7 @@ func (w *worker) describeTarget(ctx context.Context, target string) (string, err
 	}
 	a := &administrator{worker: w}
 	defer a.close()
-	health, err := callAsAdministrator(ctx, a, func(ctx context.Context, client korvelv1.AdminClient) (*korvelv1.ClusterHealth, error) {
+	health, err := callAsAdministrator(ctx, a, func(ctx context.Context, client korvelgrpc.AdminClient) (*korvelv1.ClusterHealth, error) {
 		return client.GetClusterHealth(ctx, &korvelv1.GetClusterHealthRequest{})
 	})
 	if err != nil {

@@ -1029,16 +1029,7 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x1f\n" +
 	"\vwait_reason\x18\x04 \x01(\tR\n" +
-	"waitReason2\xb0\x04\n" +
-	"\x05Admin\x12F\n" +
-	"\tFindUsers\x12\x1b.korvel.v1.FindUsersRequest\x1a\x1c.korvel.v1.FindUsersResponse\x12E\n" +
-	"\n" +
-	"GetAccount\x12\x1c.korvel.v1.GetAccountRequest\x1a\x19.korvel.v1.AccountSummary\x12K\n" +
-	"\fRevokeDevice\x12\x1e.korvel.v1.RevokeDeviceRequest\x1a\x1b.korvel.v1.RevocationStatus\x12S\n" +
-	"\rGetRevocation\x12%.korvel.v1.GetDeviceRevocationRequest\x1a\x1b.korvel.v1.RevocationStatus\x12S\n" +
-	"\x11DeactivateAccount\x12#.korvel.v1.DeactivateAccountRequest\x1a\x19.korvel.v1.AccountSummary\x12O\n" +
-	"\fReadAuditLog\x12\x1e.korvel.v1.ReadAuditLogRequest\x1a\x1f.korvel.v1.ReadAuditLogResponse\x12P\n" +
-	"\x10GetClusterHealth\x12\".korvel.v1.GetClusterHealthRequest\x1a\x18.korvel.v1.ClusterHealthB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
+	"waitReasonB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
 
 var (
 	file_proto_korvel_v1_admin_proto_rawDescOnce sync.Once
@@ -1080,22 +1071,8 @@ var file_proto_korvel_v1_admin_proto_depIdxs = []int32{
 	8,  // 3: korvel.v1.ReadAuditLogResponse.entries:type_name -> korvel.v1.AuditEntry
 	13, // 4: korvel.v1.ClusterHealth.nodes:type_name -> korvel.v1.ClusterHealth.Node
 	14, // 5: korvel.v1.ClusterHealth.shards:type_name -> korvel.v1.ClusterHealth.Shard
-	1,  // 6: korvel.v1.Admin.FindUsers:input_type -> korvel.v1.FindUsersRequest
-	3,  // 7: korvel.v1.Admin.GetAccount:input_type -> korvel.v1.GetAccountRequest
-	5,  // 8: korvel.v1.Admin.RevokeDevice:input_type -> korvel.v1.RevokeDeviceRequest
-	6,  // 9: korvel.v1.Admin.GetRevocation:input_type -> korvel.v1.GetDeviceRevocationRequest
-	7,  // 10: korvel.v1.Admin.DeactivateAccount:input_type -> korvel.v1.DeactivateAccountRequest
-	9,  // 11: korvel.v1.Admin.ReadAuditLog:input_type -> korvel.v1.ReadAuditLogRequest
-	11, // 12: korvel.v1.Admin.GetClusterHealth:input_type -> korvel.v1.GetClusterHealthRequest
-	2,  // 13: korvel.v1.Admin.FindUsers:output_type -> korvel.v1.FindUsersResponse
-	4,  // 14: korvel.v1.Admin.GetAccount:output_type -> korvel.v1.AccountSummary
-	16, // 15: korvel.v1.Admin.RevokeDevice:output_type -> korvel.v1.RevocationStatus
-	16, // 16: korvel.v1.Admin.GetRevocation:output_type -> korvel.v1.RevocationStatus
-	4,  // 17: korvel.v1.Admin.DeactivateAccount:output_type -> korvel.v1.AccountSummary
-	10, // 18: korvel.v1.Admin.ReadAuditLog:output_type -> korvel.v1.ReadAuditLogResponse
-	12, // 19: korvel.v1.Admin.GetClusterHealth:output_type -> korvel.v1.ClusterHealth
-	13, // [13:20] is the sub-list for method output_type
-	6,  // [6:13] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1115,7 +1092,7 @@ func file_proto_korvel_v1_admin_proto_init() {
 			NumEnums:      1,
 			NumMessages:   14,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_proto_korvel_v1_admin_proto_goTypes,
 		DependencyIndexes: file_proto_korvel_v1_admin_proto_depIdxs,

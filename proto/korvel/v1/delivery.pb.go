@@ -1736,9 +1736,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\tsubscribe\x18\x19 \x01(\v2\x1c.korvel.v1.SubscribeResponseH\x00R\tsubscribe\x128\n" +
 	"\x06unseal\x18\x13 \x01(\v2\x1e.korvel.v1.AwaitUnsealResponseH\x00R\x06unseal\x126\n" +
 	"\x06escrow\x18\x14 \x01(\v2\x1c.korvel.v1.GetEscrowResponseH\x00R\x06escrowB\x06\n" +
-	"\x04body2J\n" +
-	"\bDelivery\x12>\n" +
-	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x01B0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
+	"\x04bodyB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
 
 var (
 	file_proto_korvel_v1_delivery_proto_rawDescOnce sync.Once
@@ -1881,10 +1879,8 @@ var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	59, // 60: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
 	60, // 61: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
 	61, // 62: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
-	0,  // 63: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
-	2,  // 64: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
-	64, // [64:65] is the sub-list for method output_type
-	63, // [63:64] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
 	63, // [63:63] is the sub-list for extension type_name
 	63, // [63:63] is the sub-list for extension extendee
 	0,  // [0:63] is the sub-list for field type_name
@@ -1961,7 +1957,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 			NumEnums:      0,
 			NumMessages:   13,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_proto_korvel_v1_delivery_proto_goTypes,
 		DependencyIndexes: file_proto_korvel_v1_delivery_proto_depIdxs,

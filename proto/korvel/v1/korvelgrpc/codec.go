@@ -1,14 +1,12 @@
-package korvelv1
+// Package korvelgrpc has the gRPC services of package korvelv1. It is separate so that a program that
+// uses only the messages does not link gRPC.
+package korvelgrpc
 
 import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 )
-
-// WebSocketPath is the HTTP/1.1 path, on a node's client port, of the WebSocket form of
-// Delivery.Exchange. Each binary message is one ClientFrame or ServerFrame.
-const WebSocketPath = "/v1/exchange"
 
 // Codec is a gRPC codec for the standard protobuf encoding that uses generated, reflection-free
 // methods where a message has them. Install it with grpc.ForceCodecV2 or grpc.ForceServerCodecV2.

@@ -2,21 +2,126 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: proto/korvel/v1/admin.proto
+// source: proto/korvel/v1/korvelgrpc/services.proto
 
-package korvelv1
+package korvelgrpc
 
 import (
 	context "context"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
+	v1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file
 // is compatible with the grpc package it is being compiled against.
 // Requires gRPC-Go v1.64.0 or later.
 const _ = grpc.SupportPackageIsVersion9
+
+const (
+	Delivery_Exchange_FullMethodName = "/korvel.v1.Delivery/Exchange"
+)
+
+// DeliveryClient is the client API for Delivery service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Delivery is the API for devices.
+type DeliveryClient interface {
+	// Exchange carries the requests, responses and pushes of one or more device sessions.
+	// The first server frame holds Hello. Requests are answered independently, in any order.
+	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[v1.ClientFrame, v1.ServerFrame], error)
+}
+
+type deliveryClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewDeliveryClient(cc grpc.ClientConnInterface) DeliveryClient {
+	return &deliveryClient{cc}
+}
+
+func (c *deliveryClient) Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[v1.ClientFrame, v1.ServerFrame], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Delivery_ServiceDesc.Streams[0], Delivery_Exchange_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[v1.ClientFrame, v1.ServerFrame]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Delivery_ExchangeClient = grpc.BidiStreamingClient[v1.ClientFrame, v1.ServerFrame]
+
+// DeliveryServer is the server API for Delivery service.
+// All implementations must embed UnimplementedDeliveryServer
+// for forward compatibility.
+//
+// Delivery is the API for devices.
+type DeliveryServer interface {
+	// Exchange carries the requests, responses and pushes of one or more device sessions.
+	// The first server frame holds Hello. Requests are answered independently, in any order.
+	Exchange(grpc.BidiStreamingServer[v1.ClientFrame, v1.ServerFrame]) error
+	mustEmbedUnimplementedDeliveryServer()
+}
+
+// UnimplementedDeliveryServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedDeliveryServer struct{}
+
+func (UnimplementedDeliveryServer) Exchange(grpc.BidiStreamingServer[v1.ClientFrame, v1.ServerFrame]) error {
+	return status.Error(codes.Unimplemented, "method Exchange not implemented")
+}
+func (UnimplementedDeliveryServer) mustEmbedUnimplementedDeliveryServer() {}
+func (UnimplementedDeliveryServer) testEmbeddedByValue()                  {}
+
+// UnsafeDeliveryServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to DeliveryServer will
+// result in compilation errors.
+type UnsafeDeliveryServer interface {
+	mustEmbedUnimplementedDeliveryServer()
+}
+
+func RegisterDeliveryServer(s grpc.ServiceRegistrar, srv DeliveryServer) {
+	// If the following call panics, it indicates UnimplementedDeliveryServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Delivery_ServiceDesc, srv)
+}
+
+func _Delivery_Exchange_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(DeliveryServer).Exchange(&grpc.GenericServerStream[v1.ClientFrame, v1.ServerFrame]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Delivery_ExchangeServer = grpc.BidiStreamingServer[v1.ClientFrame, v1.ServerFrame]
+
+// Delivery_ServiceDesc is the grpc.ServiceDesc for Delivery service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Delivery_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "korvel.v1.Delivery",
+	HandlerType: (*DeliveryServer)(nil),
+	Methods:     []grpc.MethodDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Exchange",
+			Handler:       _Delivery_Exchange_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+	},
+	Metadata: "proto/korvel/v1/korvelgrpc/services.proto",
+}
 
 const (
 	Admin_FindUsers_FullMethodName         = "/korvel.v1.Admin/FindUsers"
@@ -36,15 +141,15 @@ const (
 // "authorization: Bearer TOKEN", where TOKEN is an administrator's OIDC ID token.
 // Every call is idempotent; retry after UNAVAILABLE.
 type AdminClient interface {
-	FindUsers(ctx context.Context, in *FindUsersRequest, opts ...grpc.CallOption) (*FindUsersResponse, error)
-	GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*AccountSummary, error)
+	FindUsers(ctx context.Context, in *v1.FindUsersRequest, opts ...grpc.CallOption) (*v1.FindUsersResponse, error)
+	GetAccount(ctx context.Context, in *v1.GetAccountRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error)
 	// RevokeDevice returns once the revocation is recorded, before it is acknowledged.
-	RevokeDevice(ctx context.Context, in *RevokeDeviceRequest, opts ...grpc.CallOption) (*RevocationStatus, error)
-	GetRevocation(ctx context.Context, in *GetDeviceRevocationRequest, opts ...grpc.CallOption) (*RevocationStatus, error)
+	RevokeDevice(ctx context.Context, in *v1.RevokeDeviceRequest, opts ...grpc.CallOption) (*v1.RevocationStatus, error)
+	GetRevocation(ctx context.Context, in *v1.GetDeviceRevocationRequest, opts ...grpc.CallOption) (*v1.RevocationStatus, error)
 	// DeactivateAccount permanently revokes every device and has the user removed from every group.
-	DeactivateAccount(ctx context.Context, in *DeactivateAccountRequest, opts ...grpc.CallOption) (*AccountSummary, error)
-	ReadAuditLog(ctx context.Context, in *ReadAuditLogRequest, opts ...grpc.CallOption) (*ReadAuditLogResponse, error)
-	GetClusterHealth(ctx context.Context, in *GetClusterHealthRequest, opts ...grpc.CallOption) (*ClusterHealth, error)
+	DeactivateAccount(ctx context.Context, in *v1.DeactivateAccountRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error)
+	ReadAuditLog(ctx context.Context, in *v1.ReadAuditLogRequest, opts ...grpc.CallOption) (*v1.ReadAuditLogResponse, error)
+	GetClusterHealth(ctx context.Context, in *v1.GetClusterHealthRequest, opts ...grpc.CallOption) (*v1.ClusterHealth, error)
 }
 
 type adminClient struct {
@@ -55,9 +160,9 @@ func NewAdminClient(cc grpc.ClientConnInterface) AdminClient {
 	return &adminClient{cc}
 }
 
-func (c *adminClient) FindUsers(ctx context.Context, in *FindUsersRequest, opts ...grpc.CallOption) (*FindUsersResponse, error) {
+func (c *adminClient) FindUsers(ctx context.Context, in *v1.FindUsersRequest, opts ...grpc.CallOption) (*v1.FindUsersResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(FindUsersResponse)
+	out := new(v1.FindUsersResponse)
 	err := c.cc.Invoke(ctx, Admin_FindUsers_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -65,9 +170,9 @@ func (c *adminClient) FindUsers(ctx context.Context, in *FindUsersRequest, opts 
 	return out, nil
 }
 
-func (c *adminClient) GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*AccountSummary, error) {
+func (c *adminClient) GetAccount(ctx context.Context, in *v1.GetAccountRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(AccountSummary)
+	out := new(v1.AccountSummary)
 	err := c.cc.Invoke(ctx, Admin_GetAccount_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -75,9 +180,9 @@ func (c *adminClient) GetAccount(ctx context.Context, in *GetAccountRequest, opt
 	return out, nil
 }
 
-func (c *adminClient) RevokeDevice(ctx context.Context, in *RevokeDeviceRequest, opts ...grpc.CallOption) (*RevocationStatus, error) {
+func (c *adminClient) RevokeDevice(ctx context.Context, in *v1.RevokeDeviceRequest, opts ...grpc.CallOption) (*v1.RevocationStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RevocationStatus)
+	out := new(v1.RevocationStatus)
 	err := c.cc.Invoke(ctx, Admin_RevokeDevice_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -85,9 +190,9 @@ func (c *adminClient) RevokeDevice(ctx context.Context, in *RevokeDeviceRequest,
 	return out, nil
 }
 
-func (c *adminClient) GetRevocation(ctx context.Context, in *GetDeviceRevocationRequest, opts ...grpc.CallOption) (*RevocationStatus, error) {
+func (c *adminClient) GetRevocation(ctx context.Context, in *v1.GetDeviceRevocationRequest, opts ...grpc.CallOption) (*v1.RevocationStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RevocationStatus)
+	out := new(v1.RevocationStatus)
 	err := c.cc.Invoke(ctx, Admin_GetRevocation_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -95,9 +200,9 @@ func (c *adminClient) GetRevocation(ctx context.Context, in *GetDeviceRevocation
 	return out, nil
 }
 
-func (c *adminClient) DeactivateAccount(ctx context.Context, in *DeactivateAccountRequest, opts ...grpc.CallOption) (*AccountSummary, error) {
+func (c *adminClient) DeactivateAccount(ctx context.Context, in *v1.DeactivateAccountRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(AccountSummary)
+	out := new(v1.AccountSummary)
 	err := c.cc.Invoke(ctx, Admin_DeactivateAccount_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -105,9 +210,9 @@ func (c *adminClient) DeactivateAccount(ctx context.Context, in *DeactivateAccou
 	return out, nil
 }
 
-func (c *adminClient) ReadAuditLog(ctx context.Context, in *ReadAuditLogRequest, opts ...grpc.CallOption) (*ReadAuditLogResponse, error) {
+func (c *adminClient) ReadAuditLog(ctx context.Context, in *v1.ReadAuditLogRequest, opts ...grpc.CallOption) (*v1.ReadAuditLogResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ReadAuditLogResponse)
+	out := new(v1.ReadAuditLogResponse)
 	err := c.cc.Invoke(ctx, Admin_ReadAuditLog_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -115,9 +220,9 @@ func (c *adminClient) ReadAuditLog(ctx context.Context, in *ReadAuditLogRequest,
 	return out, nil
 }
 
-func (c *adminClient) GetClusterHealth(ctx context.Context, in *GetClusterHealthRequest, opts ...grpc.CallOption) (*ClusterHealth, error) {
+func (c *adminClient) GetClusterHealth(ctx context.Context, in *v1.GetClusterHealthRequest, opts ...grpc.CallOption) (*v1.ClusterHealth, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ClusterHealth)
+	out := new(v1.ClusterHealth)
 	err := c.cc.Invoke(ctx, Admin_GetClusterHealth_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -133,15 +238,15 @@ func (c *adminClient) GetClusterHealth(ctx context.Context, in *GetClusterHealth
 // "authorization: Bearer TOKEN", where TOKEN is an administrator's OIDC ID token.
 // Every call is idempotent; retry after UNAVAILABLE.
 type AdminServer interface {
-	FindUsers(context.Context, *FindUsersRequest) (*FindUsersResponse, error)
-	GetAccount(context.Context, *GetAccountRequest) (*AccountSummary, error)
+	FindUsers(context.Context, *v1.FindUsersRequest) (*v1.FindUsersResponse, error)
+	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.AccountSummary, error)
 	// RevokeDevice returns once the revocation is recorded, before it is acknowledged.
-	RevokeDevice(context.Context, *RevokeDeviceRequest) (*RevocationStatus, error)
-	GetRevocation(context.Context, *GetDeviceRevocationRequest) (*RevocationStatus, error)
+	RevokeDevice(context.Context, *v1.RevokeDeviceRequest) (*v1.RevocationStatus, error)
+	GetRevocation(context.Context, *v1.GetDeviceRevocationRequest) (*v1.RevocationStatus, error)
 	// DeactivateAccount permanently revokes every device and has the user removed from every group.
-	DeactivateAccount(context.Context, *DeactivateAccountRequest) (*AccountSummary, error)
-	ReadAuditLog(context.Context, *ReadAuditLogRequest) (*ReadAuditLogResponse, error)
-	GetClusterHealth(context.Context, *GetClusterHealthRequest) (*ClusterHealth, error)
+	DeactivateAccount(context.Context, *v1.DeactivateAccountRequest) (*v1.AccountSummary, error)
+	ReadAuditLog(context.Context, *v1.ReadAuditLogRequest) (*v1.ReadAuditLogResponse, error)
+	GetClusterHealth(context.Context, *v1.GetClusterHealthRequest) (*v1.ClusterHealth, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -152,25 +257,25 @@ type AdminServer interface {
 // pointer dereference when methods are called.
 type UnimplementedAdminServer struct{}
 
-func (UnimplementedAdminServer) FindUsers(context.Context, *FindUsersRequest) (*FindUsersResponse, error) {
+func (UnimplementedAdminServer) FindUsers(context.Context, *v1.FindUsersRequest) (*v1.FindUsersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindUsers not implemented")
 }
-func (UnimplementedAdminServer) GetAccount(context.Context, *GetAccountRequest) (*AccountSummary, error) {
+func (UnimplementedAdminServer) GetAccount(context.Context, *v1.GetAccountRequest) (*v1.AccountSummary, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAccount not implemented")
 }
-func (UnimplementedAdminServer) RevokeDevice(context.Context, *RevokeDeviceRequest) (*RevocationStatus, error) {
+func (UnimplementedAdminServer) RevokeDevice(context.Context, *v1.RevokeDeviceRequest) (*v1.RevocationStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeDevice not implemented")
 }
-func (UnimplementedAdminServer) GetRevocation(context.Context, *GetDeviceRevocationRequest) (*RevocationStatus, error) {
+func (UnimplementedAdminServer) GetRevocation(context.Context, *v1.GetDeviceRevocationRequest) (*v1.RevocationStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRevocation not implemented")
 }
-func (UnimplementedAdminServer) DeactivateAccount(context.Context, *DeactivateAccountRequest) (*AccountSummary, error) {
+func (UnimplementedAdminServer) DeactivateAccount(context.Context, *v1.DeactivateAccountRequest) (*v1.AccountSummary, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeactivateAccount not implemented")
 }
-func (UnimplementedAdminServer) ReadAuditLog(context.Context, *ReadAuditLogRequest) (*ReadAuditLogResponse, error) {
+func (UnimplementedAdminServer) ReadAuditLog(context.Context, *v1.ReadAuditLogRequest) (*v1.ReadAuditLogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadAuditLog not implemented")
 }
-func (UnimplementedAdminServer) GetClusterHealth(context.Context, *GetClusterHealthRequest) (*ClusterHealth, error) {
+func (UnimplementedAdminServer) GetClusterHealth(context.Context, *v1.GetClusterHealthRequest) (*v1.ClusterHealth, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetClusterHealth not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
@@ -195,7 +300,7 @@ func RegisterAdminServer(s grpc.ServiceRegistrar, srv AdminServer) {
 }
 
 func _Admin_FindUsers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(FindUsersRequest)
+	in := new(v1.FindUsersRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -207,13 +312,13 @@ func _Admin_FindUsers_Handler(srv interface{}, ctx context.Context, dec func(int
 		FullMethod: Admin_FindUsers_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).FindUsers(ctx, req.(*FindUsersRequest))
+		return srv.(AdminServer).FindUsers(ctx, req.(*v1.FindUsersRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Admin_GetAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetAccountRequest)
+	in := new(v1.GetAccountRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -225,13 +330,13 @@ func _Admin_GetAccount_Handler(srv interface{}, ctx context.Context, dec func(in
 		FullMethod: Admin_GetAccount_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).GetAccount(ctx, req.(*GetAccountRequest))
+		return srv.(AdminServer).GetAccount(ctx, req.(*v1.GetAccountRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Admin_RevokeDevice_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RevokeDeviceRequest)
+	in := new(v1.RevokeDeviceRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -243,13 +348,13 @@ func _Admin_RevokeDevice_Handler(srv interface{}, ctx context.Context, dec func(
 		FullMethod: Admin_RevokeDevice_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).RevokeDevice(ctx, req.(*RevokeDeviceRequest))
+		return srv.(AdminServer).RevokeDevice(ctx, req.(*v1.RevokeDeviceRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Admin_GetRevocation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetDeviceRevocationRequest)
+	in := new(v1.GetDeviceRevocationRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -261,13 +366,13 @@ func _Admin_GetRevocation_Handler(srv interface{}, ctx context.Context, dec func
 		FullMethod: Admin_GetRevocation_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).GetRevocation(ctx, req.(*GetDeviceRevocationRequest))
+		return srv.(AdminServer).GetRevocation(ctx, req.(*v1.GetDeviceRevocationRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Admin_DeactivateAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(DeactivateAccountRequest)
+	in := new(v1.DeactivateAccountRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -279,13 +384,13 @@ func _Admin_DeactivateAccount_Handler(srv interface{}, ctx context.Context, dec 
 		FullMethod: Admin_DeactivateAccount_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).DeactivateAccount(ctx, req.(*DeactivateAccountRequest))
+		return srv.(AdminServer).DeactivateAccount(ctx, req.(*v1.DeactivateAccountRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Admin_ReadAuditLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ReadAuditLogRequest)
+	in := new(v1.ReadAuditLogRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -297,13 +402,13 @@ func _Admin_ReadAuditLog_Handler(srv interface{}, ctx context.Context, dec func(
 		FullMethod: Admin_ReadAuditLog_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).ReadAuditLog(ctx, req.(*ReadAuditLogRequest))
+		return srv.(AdminServer).ReadAuditLog(ctx, req.(*v1.ReadAuditLogRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Admin_GetClusterHealth_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetClusterHealthRequest)
+	in := new(v1.GetClusterHealthRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -315,7 +420,7 @@ func _Admin_GetClusterHealth_Handler(srv interface{}, ctx context.Context, dec f
 		FullMethod: Admin_GetClusterHealth_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).GetClusterHealth(ctx, req.(*GetClusterHealthRequest))
+		return srv.(AdminServer).GetClusterHealth(ctx, req.(*v1.GetClusterHealthRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -357,5 +462,5 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "proto/korvel/v1/admin.proto",
+	Metadata: "proto/korvel/v1/korvelgrpc/services.proto",
 }
