@@ -77,7 +77,7 @@ func (s *idempotentSend) useEntry(ctx context.Context, use func() error) error {
 }
 
 func (s *idempotentSend) saveEntry() {
-	s.stored.ExpiryUnixMs = time.Now().Add(idempotencyKeyLifetime).UnixMilli()
+	s.stored.ExpiryUnixMs = s.device.clock.readTime().Add(idempotencyKeyLifetime).UnixMilli()
 	s.device.getSendLogWriter().Enqueue([]store.Change{encodeChange(s.storeKey, &s.stored)})
 }
 
@@ -131,7 +131,7 @@ func (m *outgoingMessage) resumeSend(ctx context.Context) (Position, error) {
 
 // cleanSendLog is the background work that deletes expired entries.
 func (d *Device) cleanSendLog(ctx context.Context) error {
-	return d.deleteExpiredSends(ctx, time.Now())
+	return d.deleteExpiredSends(ctx, d.clock.readTime())
 }
 
 // deleteExpiredSends scans the sendLog at most once in each sendLogCleanupInterval.

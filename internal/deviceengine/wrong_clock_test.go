@@ -126,3 +126,20 @@ func TestLastResortKeyPackageOutlivesALongAbsence(t *testing.T) {
 	h.requireNoError(err)
 	h.requireNoError(mls.VerifyKeyPackage(&mls.Config{Now: func() time.Time { return time.Now().Add(160 * day) }}, keyPackage))
 }
+
+func TestClockJumpDeletesNoIdempotencyKey(t *testing.T) {
+	h := newHarness(t)
+	phone := h.enrolUser()
+	group := h.createGroup(phone, h.enrolUser())
+	expected, err := phone.SendWithKey(h.ctx, group, nil, "first")
+	h.requireNoError(errors.Join(err, phone.Close()))
+	h.runWithClockOffset(120*day, func(h *harness, configure option) {
+		reopened := h.startDevice(openDevice, phone.User(), configure, withStore(phone.Config.Store))
+		h.requireSuccess(reopened.SendWithKey(h.ctx, group, nil, "second"))
+		synctest.Wait() // The send starts a cleanup.
+	})
+	position, err := h.reopenDevice(phone, phone.Config.Store).SendWithKey(h.ctx, group, nil, "first")
+	if err != nil || position != expected {
+		t.Errorf("the repeated send has position %v and error %v, expected %v", position, err, expected)
+	}
+}
