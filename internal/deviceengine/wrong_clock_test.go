@@ -23,7 +23,7 @@ type pollingConn struct{ net.Conn }
 
 func (c pollingConn) Read(buffer []byte) (int, error) {
 	for {
-		if err := c.Conn.SetReadDeadline(time.Now().Add(time.Millisecond)); err != nil {
+		if err := c.SetReadDeadline(time.Now().Add(time.Millisecond)); err != nil {
 			return 0, err
 		}
 		if count, err := c.Conn.Read(buffer); !errors.Is(err, os.ErrDeadlineExceeded) {
