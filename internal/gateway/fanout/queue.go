@@ -87,10 +87,10 @@ func (q *Queue) isBehind() bool {
 	return q.liveBytes > maxLiveBytes/4 || q.backlog != nil && len(q.backlog.groups) > int(q.subscriberCount.Load())*maxIdleCapacity
 }
 
-// pushUpdates queues each of updates, which must not be empty, for each of subscribers.
+// pushUpdates queues each of updates for each of subscribers.
 func (q *Queue) pushUpdates(subscribers []*Subscriber, updates []*update, now time.Duration) {
 	q.mutex.Lock()
-	if q.isClosed {
+	if q.isClosed || len(updates) == 0 {
 		q.mutex.Unlock()
 		return
 	}
