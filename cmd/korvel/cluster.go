@@ -9,6 +9,8 @@ import (
 	"korvel.example/korvel/internal/deployment"
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/pki"
+	"korvel.example/korvel/internal/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -44,6 +46,10 @@ func newClusterCreateCommand() *cobra.Command {
 					return err
 				}
 				hosts = append(hosts, host)
+			}
+			if template.SignIn.AllowDevelopmentIssuer {
+				template.SignIn.OrganizationClaim = signin.DevelopmentOrganizationClaim
+				template.SignIn.Organization = korvelv1.DefaultOrganization
 			}
 			directory := deployment.Directory(arguments[0])
 			if err := directory.Create(hosts, template); err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -24,6 +25,7 @@ type Config struct {
 	Router           shard.Router
 	SignIn           *signin.Verifier
 	GetClusterStatus func(context.Context) cluster.Status
+	Metrics          prometheus.Gatherers
 }
 
 const (

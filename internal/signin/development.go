@@ -179,9 +179,14 @@ var developmentClient = &http.Client{Transport: &http.Transport{MaxConnsPerHost:
 
 // FetchDevelopmentToken requests a token for user from the DevelopmentIssuer at issuerURL.
 func FetchDevelopmentToken(ctx context.Context, issuerURL, user, nonce string) (string, error) {
+	return FetchOrganizationToken(ctx, issuerURL, "", user, nonce)
+}
+
+// FetchOrganizationToken is FetchDevelopmentToken for a user who enrols in organization.
+func FetchOrganizationToken(ctx context.Context, issuerURL, organization, user, nonce string) (string, error) {
 	config := clientcredentials.Config{
 		ClientID: DevelopmentClientID, TokenURL: issuerURL + "/token", AuthStyle: oauth2.AuthStyleInParams,
-		EndpointParams: url.Values{"user": {user}, "nonce": {nonce}},
+		EndpointParams: url.Values{"organization": {organization}, "user": {user}, "nonce": {nonce}},
 	}
 	return extractIDToken(config.Token(context.WithValue(ctx, oauth2.HTTPClient, developmentClient)))
 }

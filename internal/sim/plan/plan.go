@@ -5,6 +5,7 @@ package plan
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -38,6 +39,15 @@ type Organization struct {
 	// The group of local Zipf rank r, from 0, has the global rank (r + rankOffset) * rankStride.
 	rankOffset, rankStride float64
 	trafficFraction        float64
+}
+
+// FormatName returns the name of the organization in the service. The first, which the help desk
+// belongs to, is the default organization.
+func (o *Organization) FormatName() string {
+	if o.index == 0 {
+		return korvelv1.DefaultOrganization
+	}
+	return fmt.Sprint("organization-", o.index)
 }
 
 // User owns the devices from FirstDevice, of which the first OnlineCount carry background traffic.

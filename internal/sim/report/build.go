@@ -15,8 +15,8 @@ const (
 	maxMachineCPUFraction = 0.9
 )
 
-const sharingDescription = "Background devices of one worker share connections, public tree nodes and " +
-	"signature verification results, but no secrets or decryption. Siblings of revoked users share nothing. " +
+const sharingDescription = "Background devices of one worker share connections, unless devices_per_connection is 1, " +
+	"public tree nodes and signature verification results, but no secrets or decryption. Siblings of revoked users share nothing. " +
 	"On Linux a worker has a lower CPU priority than the nodes, siblings and probe that it starts; with the privilege to undo that, so has a sibling outside its own revocation."
 
 // Build returns the report of h, which has at least one summary, and of the result of its check.
@@ -66,13 +66,20 @@ func (r *Report) addTotals(summaries []*history.Summary) {
 	seconds := float64(max(summaries[0].Measured.GetEnd()-summaries[0].Measured.GetStart(), 1)) / 1e6
 	r.Population.UserCount, r.Population.DeviceCount = int(counters[CounterUsers]), int(counters[CounterDevices])
 	r.Population.OnlineDeviceCount, r.Population.MembershipCount = int(counters[CounterOnlineDevices]), int(counters[CounterMemberships])
+	r.Population.ConnectionCount = int(counters[CounterConnections])
 	r.Traffic.MessagesPerSecond = counters[CounterMessages] / seconds
 	r.Traffic.CommitsPerSecond = counters[CounterCommits] / seconds
 	r.Traffic.DeliveriesPerSecond = counters[CounterDeliveries] / seconds
 	r.Traffic.SupersededCount = int(counters[CounterSuperseded])
 	r.Probe.FailureCount = int(counters[CounterProbeFailures])
-	r.Server = Server{counters[CounterServerCores], int64(counters[CounterServerRSS]), int64(counters[CounterServerDisk])}
-	r.LoadGenerator = LoadGenerator{WorkerCount: len(summaries), CPUCores: counters[CounterWorkerCores], Sharing: sharingDescription}
+	r.Server = Server{
+		CPUCores: counters[CounterServerCores], SentBytesPerSecond: counters[CounterServerSendRate],
+		PeakRSSBytes: int64(counters[CounterServerRSS]), DiskBytes: int64(counters[CounterServerDisk]),
+	}
+	r.LoadGenerator = LoadGenerator{
+		WorkerCount: len(summaries), CPUCores: counters[CounterWorkerCores], Sharing: sharingDescription,
+		SkippedCount: int(counters[CounterSkipped]), IsSaturated: counters[CounterSkipped] > 0,
+	}
 }
 
 func (r *Report) addSaturation(summaries []*history.Summary) {

@@ -11,7 +11,7 @@ const (
 	// A fault affects the operations scheduled from faultLeadSeconds before it, which may still be in
 	// flight, until faultSettleSeconds after it.
 	faultLeadSeconds, faultSettleSeconds = 1, 5
-	// A second is normal if each p99 is within its limit here or twice the p99 outside faults.
+	// A second is normal if each p99 is within its limit here or twice the baseline p99.
 	normalAckMs, normalDeliveryMs = 50, 250
 )
 
@@ -31,12 +31,26 @@ func mergeSeconds(summaries []*history.Summary, getSeconds func(*history.Summary
 // addLatencies needs r.Faults and r.Revocations.
 func (r *Report) addLatencies(summaries []*history.Summary) {
 	r.Traffic.LatencySummary, r.Timeline = r.summarizeLatency(mergeSeconds(summaries, (*history.Summary).GetSeconds))
-	r.Probe.LatencySummary, r.Probe.Timeline = r.summarizeLatency(mergeSeconds(summaries, (*history.Summary).GetProbeSeconds))
+	probeSeconds := mergeSeconds(summaries, (*history.Summary).GetProbeSeconds)
+	r.Probe.LatencySummary, r.Probe.Timeline = r.summarizeLatency(probeSeconds)
+	baseline := r.computeBaseline(probeSeconds)
 	for index := range r.Faults {
 		fault := &r.Faults[index]
-		fault.RecoverySeconds = r.Probe.computeRecoverySeconds(fault.StartSeconds, fault.EndSeconds)
-		fault.HealRecoverySeconds = r.Probe.computeRecoverySeconds(fault.EndSeconds, fault.EndSeconds+faultSettleSeconds)
+		fault.RecoverySeconds = r.Probe.computeRecoverySeconds(baseline, fault.StartSeconds, fault.EndSeconds)
+		fault.HealRecoverySeconds = r.Probe.computeRecoverySeconds(baseline, fault.EndSeconds, fault.EndSeconds+faultSettleSeconds)
 	}
+}
+
+// computeBaseline returns the latencies before the first fault. Later seconds outside faults would
+// make an overload that outlasts its fault count as normal.
+func (r *Report) computeBaseline(seconds []*history.Second) Latencies {
+	merged := history.NewSecond()
+	for index, second := range seconds {
+		if !slices.ContainsFunc(r.Faults, func(f Fault) bool { return f.StartSeconds-faultLeadSeconds < float64(index+1) }) {
+			merged.Merge(second)
+		}
+	}
+	return computeLatencies(merged)
 }
 
 func (r *Report) summarizeLatency(seconds []*history.Second) (summary LatencySummary, timeline []Latencies) {
@@ -65,8 +79,8 @@ func (r *Revocation) getDoneSeconds() float64 {
 
 // computeRecoverySeconds returns the time from start to the end of the last abnormal second that
 // ends by end, or of the abnormal seconds that directly follow it.
-func (p *Probe) computeRecoverySeconds(start, end float64) (recoverySeconds float64) {
-	maxAckMs, maxDeliveryMs := max(normalAckMs, 2*p.OutsideFaults.AckMs.P99), max(normalDeliveryMs, 2*p.OutsideFaults.DeliveryMs.P99)
+func (p *Probe) computeRecoverySeconds(baseline Latencies, start, end float64) (recoverySeconds float64) {
+	maxAckMs, maxDeliveryMs := max(normalAckMs, 2*baseline.AckMs.P99), max(normalDeliveryMs, 2*baseline.DeliveryMs.P99)
 	isAbnormal := true
 	for index := max(int(start), 0); index < len(p.Timeline) && (float64(index+1) <= end || isAbnormal); index++ {
 		second := p.Timeline[index]

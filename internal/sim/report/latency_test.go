@@ -30,3 +30,21 @@ func TestLatencyIsSplitByFaultsAndRevocations(t *testing.T) {
 		t.Errorf("fault = %+v, expected recovery 3.5 s after its start and 2 s after its end", f)
 	}
 }
+
+func TestOverloadThatOutlastsItsFaultIsNotNormal(t *testing.T) {
+	seconds := history.NewSeconds(40 * time.Second)
+	for index, second := range seconds {
+		latency := 10 * time.Millisecond
+		if index >= 10 {
+			latency = time.Second
+		}
+		second.Acknowledgements.Add(latency)
+	}
+	r := Build(&history.History{
+		Summaries: []*history.Summary{{ProbeSeconds: seconds}},
+		Faults:    []*history.Fault{{Interval: &history.Interval{Start: 10e6, End: 12e6}}},
+	}, &check.Result{})
+	if f := r.Faults[0]; f.RecoverySeconds != 30 || f.HealRecoverySeconds != 28 {
+		t.Errorf("fault = %+v, expected no recovery before second 40", f)
+	}
+}

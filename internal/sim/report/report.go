@@ -5,19 +5,22 @@ import "korvel.example/korvel/internal/sim/check"
 
 // Names of the counters in a history's summaries.
 const (
-	CounterUsers         = "users"
-	CounterDevices       = "devices"
-	CounterOnlineDevices = "online_devices"
-	CounterMemberships   = "memberships"
-	CounterMessages      = "messages"
-	CounterCommits       = "commits"
-	CounterDeliveries    = "deliveries"
-	CounterSuperseded    = "superseded"
-	CounterProbeFailures = "probe_failures"
-	CounterWorkerCores   = "worker_cores"
-	CounterServerCores   = "server_cores"
-	CounterServerRSS     = "server_peak_rss_bytes"
-	CounterServerDisk    = "server_disk_bytes"
+	CounterUsers          = "users"
+	CounterDevices        = "devices"
+	CounterOnlineDevices  = "online_devices"
+	CounterMemberships    = "memberships"
+	CounterConnections    = "connections"
+	CounterSkipped        = "skipped"
+	CounterMessages       = "messages"
+	CounterCommits        = "commits"
+	CounterDeliveries     = "deliveries"
+	CounterSuperseded     = "superseded"
+	CounterProbeFailures  = "probe_failures"
+	CounterWorkerCores    = "worker_cores"
+	CounterServerCores    = "server_cores"
+	CounterServerRSS      = "server_peak_rss_bytes"
+	CounterServerDisk     = "server_disk_bytes"
+	CounterServerSendRate = "server_sent_bytes_per_second"
 )
 
 // Report is the result of one run.
@@ -47,6 +50,7 @@ type Population struct {
 	DeviceCount       int     `json:"devices"`
 	OnlineDeviceCount int     `json:"online_devices"`
 	MembershipCount   int     `json:"memberships"`
+	ConnectionCount   int     `json:"connections"`
 	SetupSeconds      float64 `json:"setup_seconds"`
 }
 
@@ -116,11 +120,12 @@ type Probe struct {
 	Timeline     []Latencies `json:"timeline"`
 }
 
-// Server describes the node processes. It is zero for an external cluster.
+// Server describes the node processes.
 type Server struct {
-	CPUCores     float64 `json:"cpu_cores"`
-	PeakRSSBytes int64   `json:"peak_rss_bytes"`
-	DiskBytes    int64   `json:"disk_bytes"`
+	CPUCores           float64 `json:"cpu_cores"`
+	PeakRSSBytes       int64   `json:"peak_rss_bytes"`
+	DiskBytes          int64   `json:"disk_bytes"`
+	SentBytesPerSecond float64 `json:"sent_bytes_per_second"`
 }
 
 // LoadGenerator describes the simulator itself.
@@ -129,6 +134,8 @@ type LoadGenerator struct {
 	CPUCores           float64   `json:"cpu_cores"`
 	MachineCPUFraction float64   `json:"machine_cpu_fraction"`
 	ScheduleLagMs      Quantiles `json:"schedule_lag_ms"`
+	// SkippedCount is the number of operations that a worker was too far behind to start.
+	SkippedCount int `json:"skipped_operations"`
 	// IsSaturated means that the latencies measure the simulator or its machine, not only the service.
 	IsSaturated bool   `json:"saturated"`
 	Sharing     string `json:"sharing"`

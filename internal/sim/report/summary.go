@@ -10,8 +10,8 @@ import (
 // WriteSummary writes the main figures and the violations of r as text.
 func (r *Report) WriteSummary(output io.Writer) {
 	p, t, g := r.Population, r.Traffic, r.LoadGenerator
-	fmt.Fprintf(output, "workload %q, seed %d: %d users, %d devices (%d online), %d memberships, set-up %.1f s\n",
-		r.Workload, r.Seed, p.UserCount, p.DeviceCount, p.OnlineDeviceCount, p.MembershipCount, p.SetupSeconds)
+	fmt.Fprintf(output, "workload %q, seed %d: %d users, %d devices (%d online, %d connections), %d memberships, set-up %.1f s\n",
+		r.Workload, r.Seed, p.UserCount, p.DeviceCount, p.OnlineDeviceCount, p.ConnectionCount, p.MembershipCount, p.SetupSeconds)
 	fmt.Fprintf(output, "traffic: %.0f messages/s, %.0f commits/s, %.0f deliveries/s, %d failed, %d superseded\n",
 		t.MessagesPerSecond, t.CommitsPerSecond, t.DeliveriesPerSecond, t.FailedRequestCount, t.SupersededCount)
 	t.writeLines(output, "traffic")
@@ -20,9 +20,10 @@ func (r *Report) WriteSummary(output io.Writer) {
 		fmt.Fprintf(output, "fault %q of nodes %v from %.1f to %.1f s: latency normal %.1f s after its start and %.1f s after its end\n",
 			f.Kind, f.Nodes, f.StartSeconds, f.EndSeconds, f.RecoverySeconds, f.HealRecoverySeconds)
 	}
-	fmt.Fprintf(output, "server: %.2f cores, %d MB peak memory, %d MB on disk\n", r.Server.CPUCores, r.Server.PeakRSSBytes/1e6, r.Server.DiskBytes/1e6)
-	fmt.Fprintf(output, "load generator: %.2f cores, machine %.0f%% busy, start lag p99 %.1f ms, saturated: %t\n",
-		g.CPUCores, 100*g.MachineCPUFraction, g.ScheduleLagMs.P99, g.IsSaturated)
+	fmt.Fprintf(output, "server: %.2f cores, %d MB peak memory, %d MB on disk, %.1f MB/s sent\n",
+		r.Server.CPUCores, r.Server.PeakRSSBytes/1e6, r.Server.DiskBytes/1e6, r.Server.SentBytesPerSecond/1e6)
+	fmt.Fprintf(output, "load generator: %.2f cores, machine %.0f%% busy, start lag p99 %.1f ms, %d skipped, saturated: %t\n",
+		g.CPUCores, 100*g.MachineCPUFraction, g.ScheduleLagMs.P99, g.SkippedCount, g.IsSaturated)
 	blocks := map[int][]Revocation{}
 	for _, revocation := range r.Revocations {
 		blocks[revocation.Block] = append(blocks[revocation.Block], revocation)

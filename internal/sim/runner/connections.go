@@ -8,6 +8,7 @@ import (
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/observe"
+	"korvel.example/korvel/internal/sim/report"
 )
 
 const (
@@ -94,6 +95,7 @@ func (w *worker) countConnections(deviceCount int) int {
 func (w *worker) spreadDevices(ctx context.Context) error {
 	devices, round := w.listOnlineDevices(), &syncRound{}
 	clients := w.dialClients(w.countConnections(len(devices)), false)
+	w.metrics.addToCounter(report.CounterConnections, float64(len(clients)))
 	clientsByDevice := map[*simulatedDevice]*transport.Client{}
 	for index, d := range devices {
 		clientsByDevice[d] = clients[index%len(clients)]

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
-	"korvel.example/korvel/internal/sim/sibling"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -99,12 +99,18 @@ func (d *simulatedDevice) buildConfig() deviceengine.Config {
 	w, user := d.worker, d.worker.formatUserName(d.user)
 	config := deviceengine.Config{
 		User: user, Name: fmt.Sprintf("device%d", d.index), Client: w.setupClients[d.index%len(w.setupClients)],
-		SignIn: sibling.BuildSignIn(w.profile, user), Shared: w.shared, Logger: w.logger.With("device", d.index),
+		SignIn: d.signIn, Shared: w.shared, Logger: w.logger.With("device", d.index),
 		KeyPackageCount: -1, SelfUpdateInterval: -1,
 		HandleEvent: func(event deviceengine.Event) { observe.RecordEvent(d, event) },
 	}
 	observe.AttachSink(&config, d)
 	return config
+}
+
+func (d *simulatedDevice) signIn(ctx context.Context, nonce string) (string, error) {
+	w := d.worker
+	organization := w.plan.GetOrganization(d.user).FormatName()
+	return signin.FetchOrganizationToken(ctx, w.profile.IssuerURL, organization, w.formatUserName(d.user), nonce)
 }
 
 func (d *simulatedDevice) setDevice(opened *deviceengine.Device) {

@@ -2,16 +2,12 @@ package runner
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/resourceusage"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/report"
@@ -133,6 +129,12 @@ func (m *metrics) addError(message string) bool {
 	return true
 }
 
+func (m *metrics) addToCounter(name string, value float64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.summary.Counters[name] += value
+}
+
 func (m *metrics) getCounter(name string) float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -155,42 +157,4 @@ func (m *metrics) buildSummary() *history.Summary {
 		shard.Unlock()
 	}
 	return summary
-}
-
-// usage holds cumulative resource use. Values that the operating system does not offer are zero.
-type usage struct {
-	server localcluster.Usage
-	worker resourceusage.Sample
-}
-
-func (w *worker) readUsage() (u usage) {
-	u.worker = resourceusage.ReadSample()
-	if w.cluster != nil {
-		for _, node := range w.cluster.Nodes() {
-			nodeUsage, _ := node.GetUsage()
-			u.server.CPUTime += nodeUsage.CPUTime
-			u.server.PeakRSSBytes += nodeUsage.PeakRSSBytes
-			u.server.DiskBytes += nodeUsage.DiskBytes
-		}
-	}
-	return u
-}
-
-// measureUsage records the resource use from start until ctx ends, and prints progress meanwhile.
-func (w *worker) measureUsage(ctx context.Context, start time.Time) {
-	sleepUntil(ctx, start)
-	before, m := w.readUsage(), w.metrics
-	for sleepFor(ctx, progressInterval) {
-		w.printProgress("measure: %v of %v, %.0f messages, %.0f commits, %d deliveries, %d goroutines", time.Since(start).Round(time.Second), m.duration,
-			m.getCounter(report.CounterMessages), m.getCounter(report.CounterCommits), m.deliveryCount.Load(), runtime.NumGoroutine())
-	}
-	after, seconds := w.readUsage(), time.Since(start).Seconds()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.summary.Counters[report.CounterWorkerCores] = (after.worker.ProcessSeconds - before.worker.ProcessSeconds) / seconds
-	m.summary.Counters[report.CounterServerCores] = (after.server.CPUTime - before.server.CPUTime).Seconds() / seconds
-	m.summary.Counters[report.CounterServerRSS] = float64(after.server.PeakRSSBytes)
-	m.summary.Counters[report.CounterServerDisk] = float64(after.server.DiskBytes)
-	busyFraction, niceFraction := after.worker.ComputeCoreFractions(before.worker)
-	m.summary.MachineCpuFraction = busyFraction + niceFraction
 }

@@ -16,7 +16,7 @@ func TestFailedOperationCountsAsTimeoutInLatencies(t *testing.T) {
 	p := plan.New(smoke)
 	p.BuildGroups(p.Organizations[0])
 	m := newMetrics(p)
-	m.addOperation(plan.Operation{Kind: plan.OperationSend}, 0, time.Millisecond, errInFlightLimit)
+	m.addOperation(plan.Operation{Kind: plan.OperationSend}, 0, time.Millisecond, errSkipped)
 	if latency := m.buildSummary().Seconds[0].Acknowledgements.ComputeQuantile(0.5); latency != operationTimeout {
 		t.Errorf("median latency = %v, expected %v", latency, operationTimeout)
 	}

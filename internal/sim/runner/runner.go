@@ -162,6 +162,11 @@ func (w *worker) connectCluster(ctx context.Context) (err error) {
 			return fmt.Errorf("start cluster: %w", err)
 		}
 		w.profile = w.cluster.Profile()
+		go func() {
+			if waitForClose(ctx, w.cluster.Failed()) {
+				w.printProgress("a node exited by itself, which fails the run when it ends")
+			}
+		}()
 		w.printProgress("started %d nodes in %s", w.Workload.Cluster.NodeCount, w.Directory)
 	}
 	w.tlsConfig, err = w.profile.LoadTLSConfig()

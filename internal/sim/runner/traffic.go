@@ -10,14 +10,17 @@ import (
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/plan"
+	"korvel.example/korvel/internal/sim/report"
 )
 
 const (
 	maxInFlightOperations  = 200_000
 	reconnectRetryInterval = 5 * time.Millisecond
+	// maxStartLag is the delay beyond which an operation is skipped, so that a slow worker accumulates no backlog.
+	maxStartLag = 5 * time.Second
 )
 
-var errInFlightLimit = errors.New("the load generator reached its limit of operations in flight")
+var errSkipped = errors.New("skipped by a load generator that was behind")
 
 // runTraffic starts each local operation of organization at its scheduled time, whether or not
 // earlier ones have finished, and then waits for all of them.
@@ -32,6 +35,10 @@ func (w *worker) runTraffic(ctx context.Context, organization *plan.Organization
 		if !sleepUntil(ctx, scheduled) {
 			break
 		}
+		if lag := time.Since(scheduled); lag > maxStartLag {
+			w.skipOperation(operation, lag)
+			continue
+		}
 		isStarted := operations.TryGo(func() error {
 			lag := time.Since(scheduled)
 			err := d.runOperation(ctx, operation, scheduled)
@@ -39,10 +46,16 @@ func (w *worker) runTraffic(ctx context.Context, organization *plan.Organization
 			return nil
 		})
 		if !isStarted {
-			w.metrics.addOperation(operation, operationTimeout, 0, errInFlightLimit)
+			w.skipOperation(operation, operationTimeout)
 		}
 	}
 	w.reportError("run traffic", operations.Wait())
+}
+
+// skipOperation counts operation as skipped and as failed.
+func (w *worker) skipOperation(operation plan.Operation, lag time.Duration) {
+	w.metrics.addToCounter(report.CounterSkipped, 1)
+	w.metrics.addOperation(operation, lag, 0, errSkipped)
 }
 
 func (d *simulatedDevice) runOperation(ctx context.Context, operation plan.Operation, scheduled time.Time) (err error) {

@@ -685,6 +685,95 @@ func (x *ReadAuditLogResponse) GetEntries() []*AuditEntry {
 	return nil
 }
 
+type GetNodeMetricsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetNodeMetricsRequest) Reset() {
+	*x = GetNodeMetricsRequest{}
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetNodeMetricsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetNodeMetricsRequest) ProtoMessage() {}
+
+func (x *GetNodeMetricsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetNodeMetricsRequest.ProtoReflect.Descriptor instead.
+func (*GetNodeMetricsRequest) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+type NodeMetrics struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The node's Prometheus counters and gauges by name, each summed over its labels.
+	Values        map[string]float64 `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeMetrics) Reset() {
+	*x = NodeMetrics{}
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeMetrics) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeMetrics) ProtoMessage() {}
+
+func (x *NodeMetrics) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeMetrics.ProtoReflect.Descriptor instead.
+func (*NodeMetrics) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *NodeMetrics) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeMetrics) GetValues() map[string]float64 {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 type GetClusterHealthRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -693,7 +782,7 @@ type GetClusterHealthRequest struct {
 
 func (x *GetClusterHealthRequest) Reset() {
 	*x = GetClusterHealthRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +794,7 @@ func (x *GetClusterHealthRequest) String() string {
 func (*GetClusterHealthRequest) ProtoMessage() {}
 
 func (x *GetClusterHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +807,7 @@ func (x *GetClusterHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterHealthRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type ClusterHealth struct {
@@ -732,7 +821,7 @@ type ClusterHealth struct {
 
 func (x *ClusterHealth) Reset() {
 	*x = ClusterHealth{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +833,7 @@ func (x *ClusterHealth) String() string {
 func (*ClusterHealth) ProtoMessage() {}
 
 func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +846,7 @@ func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth.ProtoReflect.Descriptor instead.
 func (*ClusterHealth) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClusterHealth) GetHealthy() bool {
@@ -797,7 +886,7 @@ type ClusterHealth_Node struct {
 
 func (x *ClusterHealth_Node) Reset() {
 	*x = ClusterHealth_Node{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +898,7 @@ func (x *ClusterHealth_Node) String() string {
 func (*ClusterHealth_Node) ProtoMessage() {}
 
 func (x *ClusterHealth_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +911,7 @@ func (x *ClusterHealth_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth_Node.ProtoReflect.Descriptor instead.
 func (*ClusterHealth_Node) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11, 0}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *ClusterHealth_Node) GetId() uint32 {
@@ -894,7 +983,7 @@ type ClusterHealth_Shard struct {
 
 func (x *ClusterHealth_Shard) Reset() {
 	*x = ClusterHealth_Shard{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +995,7 @@ func (x *ClusterHealth_Shard) String() string {
 func (*ClusterHealth_Shard) ProtoMessage() {}
 
 func (x *ClusterHealth_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1008,7 @@ func (x *ClusterHealth_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth_Shard.ProtoReflect.Descriptor instead.
 func (*ClusterHealth_Shard) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11, 1}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *ClusterHealth_Shard) GetId() string {
@@ -1009,7 +1098,14 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\rbefore_cursor\x18\x02 \x01(\fR\fbeforeCursor\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"G\n" +
 	"\x14ReadAuditLogResponse\x12/\n" +
-	"\aentries\x18\x01 \x03(\v2\x15.korvel.v1.AuditEntryR\aentries\"\x19\n" +
+	"\aentries\x18\x01 \x03(\v2\x15.korvel.v1.AuditEntryR\aentries\"\x17\n" +
+	"\x15GetNodeMetricsRequest\"\x9d\x01\n" +
+	"\vNodeMetrics\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12:\n" +
+	"\x06values\x18\x02 \x03(\v2\".korvel.v1.NodeMetrics.ValuesEntryR\x06values\x1a9\n" +
+	"\vValuesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x19\n" +
 	"\x17GetClusterHealthRequest\"\xee\x03\n" +
 	"\rClusterHealth\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x123\n" +
@@ -1044,7 +1140,7 @@ func file_proto_korvel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_korvel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_proto_korvel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_proto_korvel_v1_admin_proto_goTypes = []any{
 	(AuditEntry_Action)(0),             // 0: korvel.v1.AuditEntry.Action
 	(*FindUsersRequest)(nil),           // 1: korvel.v1.FindUsersRequest
@@ -1057,25 +1153,29 @@ var file_proto_korvel_v1_admin_proto_goTypes = []any{
 	(*AuditEntry)(nil),                 // 8: korvel.v1.AuditEntry
 	(*ReadAuditLogRequest)(nil),        // 9: korvel.v1.ReadAuditLogRequest
 	(*ReadAuditLogResponse)(nil),       // 10: korvel.v1.ReadAuditLogResponse
-	(*GetClusterHealthRequest)(nil),    // 11: korvel.v1.GetClusterHealthRequest
-	(*ClusterHealth)(nil),              // 12: korvel.v1.ClusterHealth
-	(*ClusterHealth_Node)(nil),         // 13: korvel.v1.ClusterHealth.Node
-	(*ClusterHealth_Shard)(nil),        // 14: korvel.v1.ClusterHealth.Shard
-	(*Device)(nil),                     // 15: korvel.v1.Device
-	(*RevocationStatus)(nil),           // 16: korvel.v1.RevocationStatus
+	(*GetNodeMetricsRequest)(nil),      // 11: korvel.v1.GetNodeMetricsRequest
+	(*NodeMetrics)(nil),                // 12: korvel.v1.NodeMetrics
+	(*GetClusterHealthRequest)(nil),    // 13: korvel.v1.GetClusterHealthRequest
+	(*ClusterHealth)(nil),              // 14: korvel.v1.ClusterHealth
+	nil,                                // 15: korvel.v1.NodeMetrics.ValuesEntry
+	(*ClusterHealth_Node)(nil),         // 16: korvel.v1.ClusterHealth.Node
+	(*ClusterHealth_Shard)(nil),        // 17: korvel.v1.ClusterHealth.Shard
+	(*Device)(nil),                     // 18: korvel.v1.Device
+	(*RevocationStatus)(nil),           // 19: korvel.v1.RevocationStatus
 }
 var file_proto_korvel_v1_admin_proto_depIdxs = []int32{
-	15, // 0: korvel.v1.AccountSummary.devices:type_name -> korvel.v1.Device
-	16, // 1: korvel.v1.AccountSummary.revocations:type_name -> korvel.v1.RevocationStatus
+	18, // 0: korvel.v1.AccountSummary.devices:type_name -> korvel.v1.Device
+	19, // 1: korvel.v1.AccountSummary.revocations:type_name -> korvel.v1.RevocationStatus
 	0,  // 2: korvel.v1.AuditEntry.action:type_name -> korvel.v1.AuditEntry.Action
 	8,  // 3: korvel.v1.ReadAuditLogResponse.entries:type_name -> korvel.v1.AuditEntry
-	13, // 4: korvel.v1.ClusterHealth.nodes:type_name -> korvel.v1.ClusterHealth.Node
-	14, // 5: korvel.v1.ClusterHealth.shards:type_name -> korvel.v1.ClusterHealth.Shard
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	15, // 4: korvel.v1.NodeMetrics.values:type_name -> korvel.v1.NodeMetrics.ValuesEntry
+	16, // 5: korvel.v1.ClusterHealth.nodes:type_name -> korvel.v1.ClusterHealth.Node
+	17, // 6: korvel.v1.ClusterHealth.shards:type_name -> korvel.v1.ClusterHealth.Shard
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_admin_proto_init() }
@@ -1090,7 +1190,7 @@ func file_proto_korvel_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_admin_proto_rawDesc), len(file_proto_korvel_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,7 +27,7 @@ const file_proto_korvel_v1_korvelgrpc_services_proto_rawDesc = "" +
 	"\n" +
 	")proto/korvel/v1/korvelgrpc/services.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a\x1eproto/korvel/v1/delivery.proto2J\n" +
 	"\bDelivery\x12>\n" +
-	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x012\xb0\x04\n" +
+	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x012\xfc\x04\n" +
 	"\x05Admin\x12F\n" +
 	"\tFindUsers\x12\x1b.korvel.v1.FindUsersRequest\x1a\x1c.korvel.v1.FindUsersResponse\x12E\n" +
 	"\n" +
@@ -36,7 +36,8 @@ const file_proto_korvel_v1_korvelgrpc_services_proto_rawDesc = "" +
 	"\rGetRevocation\x12%.korvel.v1.GetDeviceRevocationRequest\x1a\x1b.korvel.v1.RevocationStatus\x12S\n" +
 	"\x11DeactivateAccount\x12#.korvel.v1.DeactivateAccountRequest\x1a\x19.korvel.v1.AccountSummary\x12O\n" +
 	"\fReadAuditLog\x12\x1e.korvel.v1.ReadAuditLogRequest\x1a\x1f.korvel.v1.ReadAuditLogResponse\x12P\n" +
-	"\x10GetClusterHealth\x12\".korvel.v1.GetClusterHealthRequest\x1a\x18.korvel.v1.ClusterHealthB2Z0korvel.example/korvel/proto/korvel/v1/korvelgrpcb\x06proto3"
+	"\x10GetClusterHealth\x12\".korvel.v1.GetClusterHealthRequest\x1a\x18.korvel.v1.ClusterHealth\x12J\n" +
+	"\x0eGetNodeMetrics\x12 .korvel.v1.GetNodeMetricsRequest\x1a\x16.korvel.v1.NodeMetricsB2Z0korvel.example/korvel/proto/korvel/v1/korvelgrpcb\x06proto3"
 
 var file_proto_korvel_v1_korvelgrpc_services_proto_goTypes = []any{
 	(*v1.ClientFrame)(nil),                // 0: korvel.v1.ClientFrame
@@ -47,12 +48,14 @@ var file_proto_korvel_v1_korvelgrpc_services_proto_goTypes = []any{
 	(*v1.DeactivateAccountRequest)(nil),   // 5: korvel.v1.DeactivateAccountRequest
 	(*v1.ReadAuditLogRequest)(nil),        // 6: korvel.v1.ReadAuditLogRequest
 	(*v1.GetClusterHealthRequest)(nil),    // 7: korvel.v1.GetClusterHealthRequest
-	(*v1.ServerFrame)(nil),                // 8: korvel.v1.ServerFrame
-	(*v1.FindUsersResponse)(nil),          // 9: korvel.v1.FindUsersResponse
-	(*v1.AccountSummary)(nil),             // 10: korvel.v1.AccountSummary
-	(*v1.RevocationStatus)(nil),           // 11: korvel.v1.RevocationStatus
-	(*v1.ReadAuditLogResponse)(nil),       // 12: korvel.v1.ReadAuditLogResponse
-	(*v1.ClusterHealth)(nil),              // 13: korvel.v1.ClusterHealth
+	(*v1.GetNodeMetricsRequest)(nil),      // 8: korvel.v1.GetNodeMetricsRequest
+	(*v1.ServerFrame)(nil),                // 9: korvel.v1.ServerFrame
+	(*v1.FindUsersResponse)(nil),          // 10: korvel.v1.FindUsersResponse
+	(*v1.AccountSummary)(nil),             // 11: korvel.v1.AccountSummary
+	(*v1.RevocationStatus)(nil),           // 12: korvel.v1.RevocationStatus
+	(*v1.ReadAuditLogResponse)(nil),       // 13: korvel.v1.ReadAuditLogResponse
+	(*v1.ClusterHealth)(nil),              // 14: korvel.v1.ClusterHealth
+	(*v1.NodeMetrics)(nil),                // 15: korvel.v1.NodeMetrics
 }
 var file_proto_korvel_v1_korvelgrpc_services_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
@@ -63,16 +66,18 @@ var file_proto_korvel_v1_korvelgrpc_services_proto_depIdxs = []int32{
 	5,  // 5: korvel.v1.Admin.DeactivateAccount:input_type -> korvel.v1.DeactivateAccountRequest
 	6,  // 6: korvel.v1.Admin.ReadAuditLog:input_type -> korvel.v1.ReadAuditLogRequest
 	7,  // 7: korvel.v1.Admin.GetClusterHealth:input_type -> korvel.v1.GetClusterHealthRequest
-	8,  // 8: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
-	9,  // 9: korvel.v1.Admin.FindUsers:output_type -> korvel.v1.FindUsersResponse
-	10, // 10: korvel.v1.Admin.GetAccount:output_type -> korvel.v1.AccountSummary
-	11, // 11: korvel.v1.Admin.RevokeDevice:output_type -> korvel.v1.RevocationStatus
-	11, // 12: korvel.v1.Admin.GetRevocation:output_type -> korvel.v1.RevocationStatus
-	10, // 13: korvel.v1.Admin.DeactivateAccount:output_type -> korvel.v1.AccountSummary
-	12, // 14: korvel.v1.Admin.ReadAuditLog:output_type -> korvel.v1.ReadAuditLogResponse
-	13, // 15: korvel.v1.Admin.GetClusterHealth:output_type -> korvel.v1.ClusterHealth
-	8,  // [8:16] is the sub-list for method output_type
-	0,  // [0:8] is the sub-list for method input_type
+	8,  // 8: korvel.v1.Admin.GetNodeMetrics:input_type -> korvel.v1.GetNodeMetricsRequest
+	9,  // 9: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
+	10, // 10: korvel.v1.Admin.FindUsers:output_type -> korvel.v1.FindUsersResponse
+	11, // 11: korvel.v1.Admin.GetAccount:output_type -> korvel.v1.AccountSummary
+	12, // 12: korvel.v1.Admin.RevokeDevice:output_type -> korvel.v1.RevocationStatus
+	12, // 13: korvel.v1.Admin.GetRevocation:output_type -> korvel.v1.RevocationStatus
+	11, // 14: korvel.v1.Admin.DeactivateAccount:output_type -> korvel.v1.AccountSummary
+	13, // 15: korvel.v1.Admin.ReadAuditLog:output_type -> korvel.v1.ReadAuditLogResponse
+	14, // 16: korvel.v1.Admin.GetClusterHealth:output_type -> korvel.v1.ClusterHealth
+	15, // 17: korvel.v1.Admin.GetNodeMetrics:output_type -> korvel.v1.NodeMetrics
+	9,  // [9:18] is the sub-list for method output_type
+	0,  // [0:9] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -131,6 +131,7 @@ const (
 	Admin_DeactivateAccount_FullMethodName = "/korvel.v1.Admin/DeactivateAccount"
 	Admin_ReadAuditLog_FullMethodName      = "/korvel.v1.Admin/ReadAuditLog"
 	Admin_GetClusterHealth_FullMethodName  = "/korvel.v1.Admin/GetClusterHealth"
+	Admin_GetNodeMetrics_FullMethodName    = "/korvel.v1.Admin/GetNodeMetrics"
 )
 
 // AdminClient is the client API for Admin service.
@@ -150,6 +151,8 @@ type AdminClient interface {
 	DeactivateAccount(ctx context.Context, in *v1.DeactivateAccountRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error)
 	ReadAuditLog(ctx context.Context, in *v1.ReadAuditLogRequest, opts ...grpc.CallOption) (*v1.ReadAuditLogResponse, error)
 	GetClusterHealth(ctx context.Context, in *v1.GetClusterHealthRequest, opts ...grpc.CallOption) (*v1.ClusterHealth, error)
+	// GetNodeMetrics describes only the node that serves the call.
+	GetNodeMetrics(ctx context.Context, in *v1.GetNodeMetricsRequest, opts ...grpc.CallOption) (*v1.NodeMetrics, error)
 }
 
 type adminClient struct {
@@ -230,6 +233,16 @@ func (c *adminClient) GetClusterHealth(ctx context.Context, in *v1.GetClusterHea
 	return out, nil
 }
 
+func (c *adminClient) GetNodeMetrics(ctx context.Context, in *v1.GetNodeMetricsRequest, opts ...grpc.CallOption) (*v1.NodeMetrics, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.NodeMetrics)
+	err := c.cc.Invoke(ctx, Admin_GetNodeMetrics_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -247,6 +260,8 @@ type AdminServer interface {
 	DeactivateAccount(context.Context, *v1.DeactivateAccountRequest) (*v1.AccountSummary, error)
 	ReadAuditLog(context.Context, *v1.ReadAuditLogRequest) (*v1.ReadAuditLogResponse, error)
 	GetClusterHealth(context.Context, *v1.GetClusterHealthRequest) (*v1.ClusterHealth, error)
+	// GetNodeMetrics describes only the node that serves the call.
+	GetNodeMetrics(context.Context, *v1.GetNodeMetricsRequest) (*v1.NodeMetrics, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -277,6 +292,9 @@ func (UnimplementedAdminServer) ReadAuditLog(context.Context, *v1.ReadAuditLogRe
 }
 func (UnimplementedAdminServer) GetClusterHealth(context.Context, *v1.GetClusterHealthRequest) (*v1.ClusterHealth, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetClusterHealth not implemented")
+}
+func (UnimplementedAdminServer) GetNodeMetrics(context.Context, *v1.GetNodeMetricsRequest) (*v1.NodeMetrics, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetNodeMetrics not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -425,6 +443,24 @@ func _Admin_GetClusterHealth_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_GetNodeMetrics_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.GetNodeMetricsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetNodeMetrics(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetNodeMetrics_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetNodeMetrics(ctx, req.(*v1.GetNodeMetricsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -459,6 +495,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetClusterHealth",
 			Handler:    _Admin_GetClusterHealth_Handler,
+		},
+		{
+			MethodName: "GetNodeMetrics",
+			Handler:    _Admin_GetNodeMetrics_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

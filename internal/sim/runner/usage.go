@@ -1,0 +1,95 @@
+package runner
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/internal/resourceusage"
+	"korvel.example/korvel/internal/sim/report"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
+)
+
+// nodeSampleInterval bounds the usage that is not counted when a node is killed.
+const nodeSampleInterval = time.Second
+
+// measureUsage records the resource use from start until ctx ends, and prints progress meanwhile. The
+// last worker also measures the nodes.
+func (w *worker) measureUsage(ctx context.Context, start time.Time) {
+	sleepUntil(ctx, start)
+	var samplers sync.WaitGroup
+	defer samplers.Wait()
+	if w.WorkerIndex == w.Workers.Count-1 {
+		for index := range w.profile.Addresses {
+			samplers.Go(func() { w.measureNode(ctx, index) })
+		}
+	}
+	before, m := resourceusage.ReadSample(), w.metrics
+	for sleepFor(ctx, progressInterval) {
+		w.printProgress("measure: %v of %v, %.0f messages, %.0f commits, %d deliveries, %.0f skipped, %d queued jobs, %d goroutines",
+			time.Since(start).Round(time.Second), m.duration, m.getCounter(report.CounterMessages),
+			m.getCounter(report.CounterCommits), m.deliveryCount.Load(), m.getCounter(report.CounterSkipped),
+			w.shared.CountQueuedJobs(), runtime.NumGoroutine())
+	}
+	after := resourceusage.ReadSample()
+	m.addToCounter(report.CounterWorkerCores, (after.ProcessSeconds-before.ProcessSeconds)/time.Since(start).Seconds())
+	busyFraction, niceFraction := after.ComputeCoreFractions(before)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.summary.MachineCpuFraction = busyFraction + niceFraction
+}
+
+// nodeUsage accumulates the samples of one node over restarts of its process.
+type nodeUsage struct {
+	latest                                         map[string]float64
+	cpuSeconds, sentBytes, peakRSSBytes, diskBytes float64
+}
+
+func (u *nodeUsage) addSample(sample map[string]float64) {
+	previous := u.latest
+	if previous == nil {
+		previous = sample
+	} else if sample["process_start_time_seconds"] != previous["process_start_time_seconds"] {
+		previous = nil
+	}
+	computeIncrease := func(name string) float64 { return sample[name] - previous[name] }
+	u.cpuSeconds += computeIncrease("process_cpu_seconds_total")
+	u.sentBytes += computeIncrease("korvel_peer_sent_bytes_total") + computeIncrease("korvel_gateway_sent_bytes_total")
+	u.peakRSSBytes = max(u.peakRSSBytes, sample["process_resident_memory_bytes"])
+	u.latest, u.diskBytes = sample, sample["korvel_store_bytes"]
+}
+
+// measureNode adds the usage of one node until ctx ends to the counters.
+func (w *worker) measureNode(ctx context.Context, nodeIndex int) {
+	a, start := &administrator{worker: w, nodeIndex: nodeIndex}, time.Now()
+	defer a.close()
+	var usage nodeUsage
+	sampleNode := func() {
+		// A node that is unreachable has a fault. Its next sample covers the interval.
+		if sample, err := attemptAsAdministrator(context.WithoutCancel(ctx), a, getNodeMetrics); err == nil {
+			usage.addSample(sample.Values)
+		} else {
+			a.close()
+		}
+	}
+	for isRunning := true; isRunning; isRunning = sleepFor(ctx, nodeSampleInterval) {
+		sampleNode()
+	}
+	sampleNode()
+	seconds := min(time.Since(start), w.metrics.duration).Seconds()
+	if w.cluster != nil {
+		// The operating system knows the exact peak, and the size of all files.
+		local, _ := w.cluster.Nodes()[nodeIndex].GetUsage()
+		usage.peakRSSBytes, usage.diskBytes = float64(local.PeakRSSBytes), float64(local.DiskBytes)
+	}
+	w.metrics.addToCounter(report.CounterServerCores, usage.cpuSeconds/seconds)
+	w.metrics.addToCounter(report.CounterServerSendRate, usage.sentBytes/seconds)
+	w.metrics.addToCounter(report.CounterServerRSS, usage.peakRSSBytes)
+	w.metrics.addToCounter(report.CounterServerDisk, usage.diskBytes)
+}
+
+func getNodeMetrics(ctx context.Context, client korvelgrpc.AdminClient) (*korvelv1.NodeMetrics, error) {
+	return client.GetNodeMetrics(ctx, &korvelv1.GetNodeMetricsRequest{})
+}
