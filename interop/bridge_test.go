@@ -152,7 +152,31 @@ func (b *bridge) buildSendRequest(text string) *korvelv1.Request {
 	return &korvelv1.Request{GroupId: b.groupID[:], Body: &korvelv1.Request_Send{Send: send}}
 }
 
-func (b *bridge) sendMessage(text string) { b.callService(b.buildSendRequest(text)) }
+// sendMessage returns the number of times that the group was sealed.
+func (b *bridge) sendMessage(text string) (refusalCount int) {
+	for ; ; refusalCount++ {
+		request := b.buildSendRequest(text)
+		if _, err := b.session.Call(b.ctx, request); korvelv1.GetErrorCode(err) != korvelv1.Error_GROUP_SEALED {
+			b.callService(request) // A retry has the same result.
+			return refusalCount
+		}
+		b.awaitUnseal()
+	}
+}
+
+// awaitUnseal waits for the refresh, or commits the eviction. It discards the messages that precede it.
+func (b *bridge) awaitUnseal() {
+	for {
+		request := &korvelv1.AwaitUnsealRequest{AfterSequence: b.cursor}
+		reply := b.callService(&korvelv1.Request{Body: &korvelv1.Request_AwaitUnseal{AwaitUnseal: request}}).GetUnseal()
+		if reply.CommitRequired {
+			b.submitCommit(payload{})
+		} else if !reply.Sealed {
+			b.processLog()
+			return
+		}
+	}
+}
 
 func (b *bridge) fetchRecords() []*korvelv1.Record {
 	return b.callService(&korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{AfterSequence: b.cursor}}}).GetFetch().Records

@@ -61,6 +61,8 @@ type attemptResult struct {
 	accepted Position
 	conflict *korvelv1.Conflict
 	proposal *ownProposal
+	// needsOwnCommit reports that a delegation has failed.
+	needsOwnCommit bool
 }
 
 // submission is a handshake message that is ready to be sent.
@@ -185,12 +187,7 @@ func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Confl
 	if conflict.GetSubmitProposal() && (plan.canPropose() || generation.revocationCount > t.revocationCount) {
 		return t.prepareUpdateProposal(generation)
 	}
-	var held [][]byte
-	for _, record := range conflict.GetProposals() {
-		if _, err := parseProposal(record.Body, mls.SenderMember, mls.ProposalUpdate); err == nil {
-			held = append(held, record.Body)
-		}
-	}
+	held := t.tagHeldProposals(conflict.GetProposals())
 	options, err := t.buildCommitOptions(plan, held)
 	if err != nil {
 		return nil, err
@@ -204,6 +201,7 @@ func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Confl
 	}
 	prepared := newCommitSubmission(committed, t.sequence, generation)
 	prepared.heldProposals, prepared.request.GetCommit().CanPropose = held, plan.canPropose()
+	prepared.request.GetCommit().MembershipTags = listMembershipTags(options.References)
 	t.pendingCommit = &pendingCommit{prepared.observation.Commit, committed.Group, committed.Summary, committed.Operation}
 	return prepared, nil
 }

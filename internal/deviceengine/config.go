@@ -66,8 +66,8 @@ type Config struct {
 	// MaxLoadedGroups bounds the groups whose state stays in memory if there is a Store. Zero means
 	// 256. A higher value trades memory for refresh time; see journal/device-storage.md.
 	MaxLoadedGroups int
-	// DisableSharedRefresh makes this device leave a sibling's refresh alone until that stalls, for
-	// example on a metered link. See journal/shared-refresh.md.
+	// DisableSharedRefresh makes this device leave a sibling's refresh alone until that stalls, and commit
+	// nothing for other members, for example on a metered link. See journal/shared-refresh.md.
 	DisableSharedRefresh bool
 
 	// DeliverOwnMessages makes the device receive its own messages too, at their log position.

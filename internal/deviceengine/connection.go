@@ -148,6 +148,7 @@ func (d *Device) handleGroupUpdate(update *korvelv1.GroupUpdate) {
 	}
 	if g := d.findGroup(GroupID(update.GroupId)); g != nil {
 		g.enqueue(update.HeadSequence, update.Records, maxPushedRecords)
+		g.acceptInvitation(update.CommitInvitation)
 		if g.shareCommits(update.Records) {
 			// The devices that the commit adds need its tree now, not after the backlog of handshakes.
 			d.scheduleTask(&g.followTask, g.followLog)

@@ -197,6 +197,9 @@ func (g *group) attemptRefresh(ctx context.Context, previous attemptResult, uses
 	} else if err := backoff.Sleep(ctx, computeConflictDelay(previous.conflict, 0)); err != nil {
 		return attemptResult{}, err
 	}
+	if g.device.config.Hooks.DelegateRefreshes && previous.allowsDelegation(view) {
+		return g.attemptDelegation(ctx, previous.conflict)
+	}
 	isCurrent, err := g.replayShortBacklog(ctx, previous.conflict)
 	if err != nil || !g.device.refresher.isDue(g.getView()) {
 		return attemptResult{}, err

@@ -31,12 +31,15 @@ const (
 func (t *transaction) applyMalformedCommit(record *korvelv1.Record, cause error) {
 	t.addEvent(EventMalformedCommit, record, nil)
 	switch {
-	case record.User == t.group.device.User() || t.coversOwnUpdate(record):
+	case record.User == t.group.device.User() || t.coversOwnUpdate(record) && !isCommitterDefect(cause):
 		// Only siblings derive the keys of the user's leaf, so the other members may have accepted the commit.
 		t.dropState(statusLost, maxSiblingResyncDelay)
 	case isSecretDefect(cause):
 		t.dropState(statusLost, t.scaleByMembers(repairDelayPerMember))
 		t.lockoutEpoch = record.Epoch
+		if len(record.Proposals) > 0 { // Their proposers are locked out too, with their new leaves.
+			t.lockoutEpoch++
+		}
 	default:
 		t.dropState(statusLost, t.scaleByMembers(resyncDelayPerMember))
 	}
@@ -69,7 +72,12 @@ func (t *transaction) recordMalformedWelcome(cause error) {
 // isSecretDefect reports a failed check that needs a secret of the group. The service makes all other
 // checks too, so their failure suggests a fault of this device, such as a wrong clock.
 func isSecretDefect(err error) bool {
-	return isAnyError(err, mls.ErrMembershipTag, mls.ErrConfirmationTag, mls.ErrDecrypt, mls.ErrKeyMismatch, mls.ErrMissingSecret)
+	return isCommitterDefect(err) || isAnyError(err, mls.ErrKeyMismatch, mls.ErrMissingSecret)
+}
+
+// isCommitterDefect reports a secret defect that no Update proposal of a sibling can have caused.
+func isCommitterDefect(err error) bool {
+	return isAnyError(err, mls.ErrMembershipTag, mls.ErrConfirmationTag, mls.ErrDecrypt)
 }
 
 // repairGroup is the background work of a locked-out device. It ends when another device has restored

@@ -8,7 +8,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/internal/sim/history"
@@ -103,6 +105,7 @@ func (d *simulatedDevice) buildConfig() deviceengine.Config {
 		KeyPackageCount: -1, SelfUpdateInterval: -1,
 		HandleEvent: func(event deviceengine.Event) { observe.RecordEvent(d, event) },
 	}
+	config.Hooks.DelayInvitedRequest = chargeCommitterLink
 	observe.AttachSink(&config, d)
 	return config
 }
@@ -111,6 +114,13 @@ func (d *simulatedDevice) signIn(ctx context.Context, nonce string) (string, err
 	w := d.worker
 	organization := w.plan.GetOrganization(d.user).FormatName()
 	return signin.FetchOrganizationToken(ctx, w.profile.IssuerURL, organization, w.formatUserName(d.user), nonce)
+}
+
+// chargeCommitterLink gives a background device, which has no emulated link, a round trip of 50 ms and
+// 50 Mbit/s while it commits for another user.
+func chargeCommitterLink(ctx context.Context, byteCount int) {
+	const roundTrip, timePerByte = 50 * time.Millisecond, 8 * time.Second / 50_000_000
+	_ = backoff.Sleep(ctx, roundTrip+time.Duration(byteCount)*timePerByte) // The request fails if ctx has ended.
 }
 
 func (d *simulatedDevice) setDevice(opened *deviceengine.Device) {

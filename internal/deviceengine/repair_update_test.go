@@ -1,0 +1,46 @@
+package deviceengine_test
+
+import (
+	"testing"
+
+	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+func TestRepairReplacesALeafThatTheMalformedCommitUpdated(t *testing.T) {
+	h := newHarness(t)
+	repairerProxy, phoneProxy := h.startProxy(), h.startProxy()
+	invitations, repaired := make(chan *korvelv1.CommitInvitation, 2), make(chan struct{})
+	repairerProxy.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		for _, update := range frame.GroupUpdates {
+			if update.CommitInvitation != nil {
+				invitations <- update.CommitInvitation
+				update.CommitInvitation = nil
+			}
+		}
+	})
+	g := createLockedGroup(h, 2, repairerProxy.configureDevice)
+	repairer, laptop := g.members[0], g.members[1]
+	phone := h.linkDevice(laptop, phoneProxy.configureDevice, func(config *deviceengine.Config) { config.Hooks.DelegateRefreshes = true })
+	h.requireDelivery(g.group, phone, repairer)
+	phoneProxy.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		for _, response := range frame.Responses {
+			if response.GetCommit() != nil { // The phone must not fall back to its own commit.
+				<-repaired
+			}
+		}
+	})
+	h.requireSuccess(phone.Revoke(h.ctx, laptop.ID()))
+
+	func() {
+		defer close(repaired)
+		h.waitUntil("a member is invited", func() bool { return len(invitations) > 0 })
+		update, err := mls.ParseMessage((<-invitations).Proposals[0].Body)
+		h.requireNoError(err)
+		result := g.createUnusableCommit(g.Config, g.Groups[g.group].Group, mls.CommitOptions{References: []*mls.Message{update}})
+		g.submitOuterCommit(result.Message, result.GroupInfo)
+		g.waitForEpochCount(repairEpochCount, repairer)
+	}()
+	g.requireEpochCount(repairEpochCount, repairer, phone)
+}
