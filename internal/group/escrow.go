@@ -3,7 +3,6 @@ package group
 import (
 	"bytes"
 	"cmp"
-	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
 
@@ -75,11 +74,11 @@ func (v *View) ListEscrowUsers(id ID) *EscrowUsers {
 	return list
 }
 
-// NewRefusal returns the ESCROW_REQUIRED error. The padding is derived from senderKey.
-func (l *EscrowUsers) NewRefusal(senderKey ed25519.PrivateKey) *korvelv1.Error {
+// NewRefusal returns the ESCROW_REQUIRED error.
+func (l *EscrowUsers) NewRefusal(cache *RecipientCache) *korvelv1.Error {
 	recipients := &korvelv1.EscrowRecipients{Version: l.version}
 	for _, user := range l.users {
-		recipients.Keys = append(recipients.Keys, escrow.ListRecipients(senderKey.Seed(), user.name, user.deviceKeys)...)
+		recipients.Keys = append(recipients.Keys, cache.listRecipients(user)...)
 	}
 	refusal := korvelv1.Errorf(korvelv1.Error_ESCROW_REQUIRED, "the epoch's keys are not deposited for the evicted users")
 	refusal.EscrowRecipients = recipients

@@ -87,7 +87,7 @@ func (c *messageCall) screenMessage() {
 		err = c.scanSnapshot(func(view *group.View) (err error) {
 			screening, err = view.ScreenMessage(c.command)
 			if screening.NeedsEscrow && c.canEscrow {
-				return view.ListEscrowUsers(c.id).NewRefusal(c.config.SenderKey)
+				return view.ListEscrowUsers(c.id).NewRefusal(c.recipients)
 			}
 			return err
 		})

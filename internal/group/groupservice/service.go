@@ -55,9 +55,10 @@ func (c *Config) getTreeCacheBytes() int { return min(c.CacheBytes/4, maxTreeCac
 
 // node is the state that the group shards of one node share.
 type node struct {
-	config   Config
-	admitter *group.Admitter
-	epochs   *epochCache
+	config     Config
+	admitter   *group.Admitter
+	epochs     *epochCache
+	recipients *group.RecipientCache
 	// replicaCount includes stopped replicas until their memory is collected.
 	replicaCount *atomic.Int64
 	// archiveMutex limits the writing of segments to one core.
@@ -93,6 +94,7 @@ func NewFactory(config Config) shard.ServiceFactory {
 	shared := &node{
 		config: config, replicaCount: new(atomic.Int64), admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
 		epochs:         &epochCache{entries: group.NewCache[*group.Epoch](config.getTreeCacheBytes())},
+		recipients:     group.NewRecipientCache(config.SenderKey),
 		refreshWorkers: newWorkerLimit(refreshQueueTimeout), headWorkers: newWorkerLimit(refreshQueueTimeout), fetchQueue: newFetchQueue(),
 		ordinaryWorkers: newWorkerLimit(ordinaryQueueTimeout), scanWorkers: newWorkerLimit(ordinaryQueueTimeout),
 	}
