@@ -57,11 +57,14 @@ func TestOtherImplementationsWorkInSealedGroups(t *testing.T) {
 
 	for _, b := range bridges {
 		t.Logf("%s sends in the sealed group while the phone is offline", b.peer.implementation)
+		ama.Disconnect() // She would race the peer, which has already merged its commit, for the eviction.
 		revokeNewDevice()
 		var expected []string
 		for b.sendMessage("before the deposit") == 0 { // The seal may still be on its way.
 			expected = append(expected, "before the deposit")
 		}
+		ama.Connect()
+		requireNoError(t, ama.SyncGroup(s.ctx, s.groupID))
 		requireValue(ama.Send(s.ctx, s.groupID, []byte("ama")))
 		b.sendMessage("after the deposit")
 		phone.Connect()

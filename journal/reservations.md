@@ -96,6 +96,19 @@ An Update proposal blanks its path, so later commits are larger. A collection th
 every 64 members, and a group that keeps up sends no proposal. That threshold was reasoned, not tuned, and the growth of commits was
 not measured. Adds and Removes still take an epoch each.
 
+## One scheduler
+
+The refreshes' schedule and the losers' queue each had their own turns and their own collection of proposals, and delegation would have needed a third
+copy. `CommitScheduler` now runs one queue for each class, and a table holds what differs between them. Two behaviours of refreshes changed: a waiter
+with no request in the leader blocks nobody, and the count of unused turns lives in its position instead of a separate map.
+
+| Virtual time, as above | Before | After |
+|---|---|---|
+| 60 refreshes, round trips of 200-260 ms | 0.86 s, 3 epochs | 0.86 s, 3 epochs |
+| 10 refreshes, round trips of 30 ms to 2.5 s | 12.3 s, 10 epochs | 14.1 s, 10 epochs |
+
+The second row is worse. The guess was that a collection ends before a slow user can answer, but doubling its length changed nothing. The cause was not found.
+
 ## Other users' latency during a revocation
 
 The simulator reports an acknowledgement p99 of seconds during a revocation of 3,000 groups. The guess

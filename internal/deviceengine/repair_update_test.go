@@ -23,7 +23,7 @@ func TestRepairReplacesALeafThatTheMalformedCommitUpdated(t *testing.T) {
 	g := createLockedGroup(h, 2, repairerProxy.configureDevice)
 	repairer, laptop := g.members[0], g.members[1]
 	phone := h.linkDevice(laptop, phoneProxy.configureDevice, func(config *deviceengine.Config) { config.Hooks.DelegateRefreshes = true })
-	h.requireDelivery(g.group, phone, repairer)
+	h.requireDelivery(g.group, repairer, phone)
 	phoneProxy.setFrameEditor(func(frame *korvelv1.ServerFrame) {
 		for _, response := range frame.Responses {
 			if response.GetCommit() != nil { // The phone must not fall back to its own commit.

@@ -194,7 +194,8 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 		EvictionDelay: policy.EvictionDelay.Duration, Metrics: n.accountMetrics, Logger: n.logger,
 	}
 	groups := groupservice.Config{
-		IssuerKeys: &n.secrets, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
+		PushToOneMember: publisher.PushToOneMember,
+		IssuerKeys:      &n.secrets, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
 		SegmentAge: n.config.Storage.SegmentAge.Duration,
 		Retention:  policy.Retention.Duration, CacheBytes: n.config.Storage.GroupCacheBytes, Logger: n.logger,
 	}

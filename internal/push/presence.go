@@ -13,7 +13,6 @@ import (
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
 	"korvel.example/korvel/internal/wirefield"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
@@ -90,15 +89,15 @@ func (p *Publisher) queryGateways(ctx context.Context, id shard.ID, users []stri
 	return keysOfUser, isComplete
 }
 
-// PushToOneMember pushes update to one connected device of a member of the group update.GroupId, after
-// the records that the device lacks. It returns that member, or "" if none outside excludedUsers is
-// available. The push may be lost. This node must lead the group shard id.
-func (p *Publisher) PushToOneMember(ctx context.Context, id shard.ID, update *korvelv1.GroupUpdate, excludedUsers []string) string {
+// PushToOneMember pushes push.Update to one connected device of a member of its group, after the
+// records that the device lacks. It returns that member, or "" if no eligible one is available. The
+// push may be lost. This node must lead the group shard id.
+func (p *Publisher) PushToOneMember(ctx context.Context, id shard.ID, push *servicepb.MemberPushRequest) string {
 	s := p.lockService(id)
-	nodes := s.listFollowingNodes(update.GroupId)
+	nodes := s.listFollowingNodes(push.Update.GroupId)
 	s.mutex.Unlock()
 	rand.Shuffle(len(nodes), reflect.Swapper(nodes))
-	request := wirefield.EncodeMessage(&servicepb.MemberPushRequest{Update: update, ExcludedUsers: excludedUsers})
+	request := wirefield.EncodeMessage(push)
 	for _, node := range nodes {
 		callContext, cancel := context.WithTimeout(traffic.WithClass(ctx, traffic.Revocation), memberPushTimeout)
 		user, err := s.router.CallNode(callContext, node, servicepb.NodeMethodPushToMember, request)

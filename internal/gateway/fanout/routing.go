@@ -124,7 +124,8 @@ func (h *Hub) pushToAvailableMember(g *group, request *servicepb.MemberPushReque
 	for start, offset := rand.IntN(len(members)+1), 0; offset < len(members); offset++ {
 		u := h.index.getUser(&members[(start+offset)%len(members)])
 		index := slices.IndexFunc(u.subscribers, func(s *Subscriber) bool { return s.isAvailable(now) })
-		if index < 0 || slices.Contains(request.ExcludedUsers, u.name) {
+		if index < 0 || slices.Contains(request.ExcludedUsers, u.name) ||
+			len(request.IncludedUsers) > 0 && !slices.Contains(request.IncludedUsers, u.name) {
 			continue
 		}
 		h.pushHeldCommitsToUser(g, u, now)

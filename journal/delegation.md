@@ -1,0 +1,29 @@
+# Delegating refreshes
+
+## Problem
+
+A refresh by commit costs the sibling about 6 KB and up to 5 ms for each group with a blank tree. A phone in 3,000 groups needs over 17 s for that, while
+most of those groups have another member online.
+
+## Design
+
+The sibling sends an Update proposal, and its request waits in the leader. The leader gives that user the epoch, as for a reservation, and invites one connected member. Only
+a commit that covers the proposal, or the user's own, can then take the epoch.
+
+| Question | Options | Choice |
+|---|---|---|
+| When is the sibling answered? | At once, with a later push if nobody commits. Or when the commit is in the log | The latter. The router's retry then covers a change of leader, and the service stores nothing |
+| What does the answer hold? | The commit, as a conflict does. Or only its sequence | The sequence. The commits would cost the downlink what delegation saves the uplink |
+| Who commits if another refresher is waiting? | An invited member, or that refresher | The refresher, who commits anyway |
+| Who computes the membership tag? | The proposer, or always the committer | The committer. There is one code path, and a proposer's wrong tag cannot make the commit fail |
+| How does a sibling that is behind learn that the backlog holds no commit of the revoked device? | The service scans the backlog. Or it returns the leaf's current key | The key, which costs nothing. A commit that only adds members leaves it unchanged, but a sibling follows that like any other member |
+
+The proposal's generation is never consumed by the attempt. Consuming it at a conflict looked safe, but a late invited commit can land between the end of the wait and
+the read of the conflict's epoch, and the sibling would then lose the group.
+
+An invited commit that loses is not queued and gets no records, because its sender has no reason to retry.
+
+## Repair
+
+A malformed commit that covers Updates locks their proposers out with *new* leaves. The repair replaced only leaves from before the commit, and each proposer resynced
+in an epoch of its own. It now starts from the tree after such a commit. A proposer waits for it unless the failure could come from a sibling's own Update.

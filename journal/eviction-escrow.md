@@ -1,0 +1,48 @@
+# Messages for evicted users
+
+## Problem
+
+A sealed group must evict an absent user within seconds, or nobody can send. But an evicted user has no leaf, and lost every
+message until the rejoin. An early eviction would have made that loss common.
+
+## Options
+
+| Option | Cost with 400 evicted users | Verdict |
+|---|---|---|
+| Each message carries its key for each device | 3,200 ciphertexts of 44 bytes, 141 KB, with every message (calculated) | Rejected |
+| Each sender wraps one key in each epoch, and each message carries its key under that | 212 KB for each sender and epoch (calculated). In a large group nearly every message is its sender's first of the epoch | Rejected |
+| The committer deposits the epoch's secret | Paid in epochs without a message too, and by a refreshing sibling. Another implementation's commit loses the epoch | Rejected |
+| The epoch's first sender deposits its unconsumed secret tree | 212 KB for each epoch with a message | Chosen |
+
+With the chosen option a message's record is unchanged, members download nothing extra, and senders keep no list. Later messages of other
+implementations are covered too. The reader uses the ordinary decryption, with its replay protection and signature check.
+
+The price is that a deposit opens the rest of its epoch. So when a recipient is revoked, or its user is removed, the group requires a commit
+before the next message. The first sender of an epoch pays two more round trips.
+
+## Measurements
+
+`go test ./internal/escrow -bench . -cpu 1`, on a loaded AMD EPYC. Each user has 8 recipients after padding.
+
+| Evicted users | Refusal | Deposit | Sender's CPU | With `-tags purego` | Service's CPU, uncached |
+|---|---|---|---|---|---|
+| 1 | 272 B | 1.1 KB | 0.15 ms | 1.3 ms | 0.13 ms |
+| 400 | 109 KB | 212 KB | 52-55 ms | 504 ms | 62-66 ms |
+
+The service's share was a surprise. It comes from converting keys and hashing the padding to the curve, and every refused sender paid it, so a node now caches the
+lists. Padding to the limit of 32 devices would make all of this four times larger. The service drops the padding before it stores a deposit.
+
+## What the first design missed
+
+- **A second revocation.** A group that has evicted the user holds no leaf, so it did not count as pending, although it kept encrypting to the newly revoked
+  device. Seals now go to those groups too, and done requires them.
+- **Expiry.** Dating a deposit by its creation would delete it while its epoch still accepts messages. It is dated by the commit that closes the epoch.
+- **`ESCROW_REQUIRED` is not final.** A delayed copy of the request can be accepted after another member's deposit. The sender therefore repeats the same
+  ciphertext, and never encrypts again.
+- **Random padding** would differ between two lists, and so reveal the real keys. It is derived from a service key and the user.
+
+## Limits
+
+Recipients are the X25519 forms of the device keys, so devices enrolled earlier need no new key, but a deposit has no forward secrecy. Senders
+cannot verify the list. A commitment to the device keys in the user's leaf was considered: it would enlarge every leaf, a thief could overwrite it, and a
+member who joins during the eviction never sees that leaf. `docs/security.md` states the consequence.
