@@ -10,6 +10,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/internal/backoff"
@@ -27,7 +28,8 @@ type Config struct {
 	// Addresses are the host:port addresses of the nodes.
 	Addresses []string
 	// PreferredAddress is tried first, and the others in a random order. If it is not among Addresses,
-	// a random one is preferred, which spreads clients evenly over the nodes.
+	// a random one is preferred, which spreads clients evenly over the nodes. A client with one session
+	// replaces it if it is not among its user's home gateways; see Client.GetPreferredAddress.
 	PreferredAddress string
 	// RebalancePeriod (default 2 minutes) bounds the random time after which a client on another node
 	// tries to return to its preferred one. Calls in flight finish on the node that they were sent to.
@@ -62,6 +64,9 @@ type Client struct {
 	cancel        context.CancelCauseFunc
 	stopped       chan struct{}
 	sessionOpened chan struct{}
+	// preferredAddress is a copy of the dialer's. sessionCount is the length of sessions.
+	preferredAddress atomic.Pointer[string]
+	sessionCount     atomic.Int32
 
 	mutex         sync.RWMutex
 	current       *connection
@@ -149,11 +154,7 @@ func (c *Client) getAnySession() *Session {
 	return nil
 }
 
-func (c *Client) countSessions() int {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return len(c.sessions)
-}
+func (c *Client) countSessions() int { return int(c.sessionCount.Load()) }
 
 func (c *Client) getSession(id uint32) *Session {
 	c.mutex.RLock()

@@ -27,6 +27,7 @@ type connection struct {
 	health  health
 	// suspected is signalled when health.isSuspect is set.
 	suspected chan struct{}
+	homes     chan []string
 
 	// minUnavailableUptime is the uptime before which refusals do not end the connection.
 	minUnavailableUptime time.Duration
@@ -41,7 +42,7 @@ type connection struct {
 }
 
 func newConnection(ctx context.Context) *connection {
-	c := &connection{suspected: make(chan struct{}, 1), queue: newSendQueue()}
+	c := &connection{suspected: make(chan struct{}, 1), homes: make(chan []string, 1), queue: newSendQueue()}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	return c
 }

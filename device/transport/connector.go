@@ -33,7 +33,9 @@ type connector struct {
 }
 
 func newConnector(client *Client) *connector {
-	return &connector{client: client, nodes: newDialer(client.config), readTimeout: minReadTimeout}
+	nodes := newDialer(client.config)
+	client.preferredAddress.Store(new(nodes.preferredAddress))
+	return &connector{client: client, nodes: nodes, readTimeout: minReadTimeout}
 }
 
 // maintainConnection runs until the Client is closed.
@@ -89,12 +91,20 @@ func (c *connector) useConnection(conn *connection) *connection {
 
 // waitForSuccessor returns an open connection that is to replace conn, or nil once conn has ended.
 func (c *connector) waitForSuccessor(conn *connection) (successor *connection) {
+	var redirection <-chan time.Time
 	for rebalance := c.scheduleRebalance(conn); successor == nil; {
 		select {
 		case <-conn.ctx.Done():
 			return nil
 		case <-conn.suspected:
 			successor = c.replaceSilentNode(conn)
+		case homes := <-conn.homes:
+			if c.client.countSessions() == 1 && c.adoptHomes(homes, conn) {
+				redirection, rebalance = c.scheduleRedirection(conn), c.scheduleRebalance(conn)
+			}
+		case <-redirection:
+			successor, redirection = c.followRedirection(conn)
+			rebalance = c.scheduleRebalance(conn)
 		case <-rebalance:
 			successor, rebalance = c.returnToPreferredNode(conn), c.scheduleRebalance(conn)
 		}

@@ -66,6 +66,7 @@ func (c *Client) OpenSession(user string, key ed25519.PrivateKey, handler Handle
 	s := &Session{client: c, id: c.lastSessionID, user: user, key: key, handler: handler}
 	s.ctx, s.cancel = context.WithCancelCause(c.ctx)
 	c.sessions[s.id] = s
+	c.sessionCount.Add(1)
 	if c.current != nil {
 		s.authenticate(c.current, 0)
 	} else {
@@ -92,10 +93,11 @@ func (s *Session) reauthenticate(expected *connection, attemptCount int) {
 func (s *Session) buildAuthentication(conn *connection) *korvelv1.Request {
 	return &korvelv1.Request{SessionId: s.id, Body: &korvelv1.Request_Authenticate{
 		Authenticate: &korvelv1.AuthenticateRequest{
-			User:              s.user,
-			DeviceKey:         s.getPublicKey(),
-			Signature:         ed25519.Sign(s.key, korvelv1.BuildAuthenticationMessage(conn.hello.Challenge, s.user)),
-			NotificationsOnly: conn.notificationsOnly,
+			User:                 s.user,
+			DeviceKey:            s.getPublicKey(),
+			Signature:            ed25519.Sign(s.key, korvelv1.BuildAuthenticationMessage(conn.hello.Challenge, s.user)),
+			NotificationsOnly:    conn.notificationsOnly,
+			AcceptsHomeAddresses: len(s.client.config.Addresses) > 1 && s.client.countSessions() == 1,
 		},
 	}}
 }
@@ -107,6 +109,7 @@ func (s *Session) authenticate(conn *connection, attemptCount int) {
 	go func() {
 		response := conn.waitForResponse(s.ctx, reply)
 		s.observeAttempt(conn, request, response, start)
+		conn.offerHomes(response.GetAuthenticate().GetHomeAddresses())
 		switch refusal := response.GetError(); {
 		case s.ctx.Err() != nil:
 		case refusal.GetCode().IsRetryable():
@@ -149,6 +152,7 @@ func (s *Session) unregister(cause error) bool {
 		return false
 	}
 	delete(s.client.sessions, s.id)
+	s.client.sessionCount.Add(-1)
 	s.cancel(cause)
 	if conn := s.client.current; conn != nil {
 		body := &korvelv1.Request_CloseSession{CloseSession: &korvelv1.CloseSessionRequest{}}

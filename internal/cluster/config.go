@@ -140,3 +140,6 @@ func (c *Config) validateDirectories() error {
 
 // getReportInterval returns the period of a node's report to the placement leader.
 func (c *Config) getReportInterval() time.Duration { return 10 * c.Tuning.TickInterval }
+
+// GetZone returns the node's zone, which may be empty.
+func (n *Node) GetZone() string { return n.config.Zone }

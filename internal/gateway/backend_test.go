@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"korvel.example/korvel/internal/gateway/affinity"
 	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/push"
 	"korvel.example/korvel/internal/servicepb"
@@ -70,14 +71,20 @@ func newBackend(t testing.TB) *backend {
 		b.publisher.PublishGroupEvents(replica.ShardID(), b.events[replica.ShardID()]) // as a follower has done
 		return service
 	}
-	b.Cluster = shardtest.NewCluster(t, testLayout, map[shard.Kind]shard.ServiceFactory{shard.KindAccount: factory, shard.KindGroup: factory})
+	b.Cluster = shardtest.NewCluster(t, testLayout, map[shard.Kind]shard.ServiceFactory{
+		shard.KindAccount: affinity.WrapAccountFactory(factory), shard.KindGroup: factory,
+	})
 	return b
 }
 
 const gatewayNode shard.NodeID = 2
 
 func (b *backend) startGateway(t testing.TB, config Config) *Gateway {
-	config.Router, config.BuildHello = b.Router(gatewayNode), func() *korvelv1.Hello { return &korvelv1.Hello{} }
+	return b.startGatewayOnNode(t, gatewayNode, config)
+}
+
+func (b *backend) startGatewayOnNode(t testing.TB, node shard.NodeID, config Config) *Gateway {
+	config.Router, config.BuildHello = b.Router(node), func() *korvelv1.Hello { return &korvelv1.Hello{} }
 	g := Start(config)
 	t.Cleanup(g.Close)
 	return g

@@ -218,7 +218,7 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 	}
 	g := c.gateway
 	s := &session{
-		connection: c, id: r.sessionID, user: input.User, deviceKey: input.DeviceKey,
+		connection: c, id: r.sessionID, user: input.User, deviceKey: input.DeviceKey, acceptsHomes: input.AcceptsHomeAddresses,
 		lease: g.leases[servicepb.LocateAccount(g.layout, input.User).Index()],
 	}
 	var ticket flowcontrol.Ticket

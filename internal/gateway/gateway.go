@@ -18,6 +18,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"korvel.example/korvel/internal/gateway/affinity"
 	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/gateway/flowcontrol"
 	"korvel.example/korvel/internal/pacing"
@@ -52,6 +53,8 @@ type Config struct {
 	MaxPushDelay time.Duration
 	// Retention, unless it is zero, bounds the age of cached records.
 	Retention time.Duration
+	// Zone is that of the node. ClientAddress is its address as clients know it. Both may be empty.
+	Zone, ClientAddress string
 	// CoreCount is the number of cores of the node. Zero counts as one.
 	CoreCount int
 }
@@ -70,6 +73,7 @@ type Gateway struct {
 	flow       *flowcontrol.Controller
 	link       *traffic.Link
 	hub        *fanout.Hub
+	directory  *affinity.Directory
 	flusher    *flusher
 	chunks     *chunkCache
 	metrics    *metrics
@@ -113,6 +117,11 @@ func Start(config Config) *Gateway {
 		CacheBytes:     int(g.limits.MaxOutputBytes / 2), Retention: config.Retention,
 	})
 	g.goroutines.Go(g.hub.Wait)
+	g.directory = affinity.NewDirectory(affinity.Config{
+		Router: g.router, Zone: config.Zone, ClientAddress: config.ClientAddress,
+		Sessions: g.visitActiveSessions, RetainUser: g.hub.RetainUser,
+	})
+	g.goroutines.Go(func() { g.directory.Run(g.ctx) })
 	g.goroutines.Go(func() { g.monitorIsolation(config.IsIsolated) })
 	g.goroutines.Go(func() { g.flusher.run(g.ctx) })
 	g.goroutines.Go(func() { g.flow.Run(g.ctx) })

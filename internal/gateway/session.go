@@ -32,6 +32,8 @@ type session struct {
 	deviceKey  []byte
 	// organization is that of the account. It is valid once isActive is true.
 	organization string
+	// acceptsHomes is AuthenticateRequest.accepts_home_addresses.
+	acceptsHomes bool
 
 	revocationCount atomic.Uint64
 	priorityExpiry  atomic.Int64 // in readClock time; 0 if no revocation is pending
@@ -80,6 +82,7 @@ func (s *session) open(finish func(*korvelv1.AuthenticateResponse, error)) {
 				finish(response, nil)
 				return
 			}
+			response.HomeAddresses = s.assignHomes()
 			s.subscriber.FollowAccount(func(err error) { finish(response, err) })
 		})
 	})

@@ -94,7 +94,7 @@ func (n *Node) buildConfig() (*node.Config, error) {
 	c := n.cluster
 	config := &node.Config{
 		NodeID: n.ID, GatewayOnly: n.gatewayOnly, DataDirectory: n.DataDirectory, RuntimeDirectory: runtimeDirectoryName,
-		Zone: n.Zone, Listen: n.listen,
+		Zone: n.Zone, Listen: n.listen, Cluster: node.ClusterConfig{ClientAddress: n.ClientAddress},
 		SignIn: node.SignInConfig{
 			IssuerURL: c.IssuerURL(), ClientID: signin.DevelopmentClientID,
 			OrganizationClaim: signin.DevelopmentOrganizationClaim, Organization: korvelv1.DefaultOrganization,

@@ -103,6 +103,7 @@ type StorageConfig struct {
 // ClusterConfig is the file form of cluster.Config.
 type ClusterConfig struct {
 	AdvertiseAddress  string   `toml:"advertise_address,omitempty"`
+	ClientAddress     string   `toml:"client_address,omitempty"`
 	AccountShards     int      `toml:"account_shards,omitempty"`
 	GroupShards       int      `toml:"group_shards,omitempty"`
 	ReplicationFactor int      `toml:"replication_factor,omitempty"`

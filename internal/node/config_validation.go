@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -43,6 +44,7 @@ func (c *Config) Validate() error {
 	checkAddress(c.Listen.Operations, "listen.operations")
 	checkAddress(c.Listen.Web, "listen.web")
 	checkAddress(c.Cluster.AdvertiseAddress, "cluster.advertise_address")
+	checkAddress(c.Cluster.ClientAddress, "cluster.client_address")
 	for _, member := range slices.Concat(c.Cluster.InitialMembers, c.Cluster.SeedMembers, c.Cluster.AddressOverrides) {
 		key := fmt.Sprintf("the address of cluster member %d", member.ID)
 		require(member.Address != "", key)
@@ -83,4 +85,17 @@ func findNegativeValues(value reflect.Value, key string) (problems []error) {
 		}
 	}
 	return problems
+}
+
+// getClientAddress defaults to the host by which peers reach the node, with the port of listen.client.
+func (c *Config) getClientAddress() string {
+	peerAddress := c.Listen.Peer
+	for _, member := range c.Cluster.InitialMembers {
+		if member.ID == c.NodeID {
+			peerAddress = member.Address
+		}
+	}
+	host, _, _ := net.SplitHostPort(cmp.Or(c.Cluster.AdvertiseAddress, peerAddress))
+	_, port, _ := net.SplitHostPort(c.Listen.Client)
+	return cmp.Or(c.Cluster.ClientAddress, net.JoinHostPort(host, port))
 }

@@ -24,6 +24,7 @@ import (
 	"korvel.example/korvel/internal/admin"
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/gateway"
+	"korvel.example/korvel/internal/gateway/affinity"
 	"korvel.example/korvel/internal/group/groupservice"
 	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/push"
@@ -201,7 +202,7 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 	}
 	newAccountService, newGroupService := n.buildFactories(accounts, groups, publisher)
 	return map[shard.Kind]shard.ServiceFactory{
-		shard.KindAccount: ledger.WrapFactory(publisher.WrapFactory(newAccountService), n.logger),
+		shard.KindAccount: ledger.WrapFactory(publisher.WrapFactory(affinity.WrapAccountFactory(newAccountService)), n.logger),
 		shard.KindGroup:   ledger.WrapFactory(publisher.WrapFactory(gateway.WrapGroupFactory(newGroupService)), n.logger),
 	}
 }
@@ -226,6 +227,7 @@ func (n *node) startServers(listener net.Listener) error {
 	n.gateway = gateway.Start(gateway.Config{
 		Router: n.member.Router(), Link: n.member.GetLink(), Pacer: n.member.Pacer(), IsIsolated: n.member.IsIsolated,
 		BuildHello: n.secrets.buildHello, Limits: n.config.Limits, CoreCount: runtime.GOMAXPROCS(0),
+		Zone: n.member.GetZone(), ClientAddress: n.config.getClientAddress(),
 		MaxPushDelay: cmp.Or(n.config.Service.MaxPushDelay.Duration, defaultMaxPushDelay), Retention: n.config.Service.Retention.Duration,
 	})
 	n.server = gateway.NewServer(n.gateway, listener, n.secrets.newClientTLSConfig())

@@ -31,6 +31,7 @@ const (
 	MethodFollowTopics
 	MethodListGroups
 	MethodReadRecords
+	MethodReportGateway
 
 	// FirstServiceMethod is the lowest value for a method that a service defines for itself.
 	FirstServiceMethod shard.Method = 32
@@ -142,6 +143,7 @@ const (
 	NodeMethodRequestRenewal shard.Method = 300 + iota
 	NodeMethodListConnectedDevices
 	NodeMethodPushToMember
+	NodeMethodRetainUsers
 )
 
 // RequestLeaseRenewal asks the gateway on node to renew its lease of the account shard id

@@ -35,6 +35,7 @@ type Subscriber struct {
 	queue        *Queue
 	serialNumber uint64
 	isClosed     atomic.Bool
+	isRedirected atomic.Bool
 	queryCount   atomic.Int32
 
 	// The Hub's mutex guards these. user is set from the first subscription until Close.
@@ -68,9 +69,15 @@ func (s *Subscriber) Close() {
 	if u := s.user; u != nil {
 		u.subscribers = slices.DeleteFunc(u.subscribers, func(other *Subscriber) bool { return other == s })
 		u.sessionCount--
-		u.expiry, s.user = max(u.expiry, h.config.ReadClock()+visitorRetention), nil
+		if !s.isRedirected.Load() {
+			u.expiry = max(u.expiry, h.config.ReadClock()+visitorRetention)
+		}
+		s.user = nil
 	}
 }
+
+// MarkRedirected records that the device of s is unlikely to return to this gateway.
+func (s *Subscriber) MarkRedirected() { s.isRedirected.Store(true) }
 
 // CountQueries returns the number of groups of s that wait for their shards.
 func (s *Subscriber) CountQueries() int { return int(s.queryCount.Load()) }

@@ -454,8 +454,10 @@ type AuthenticateRequest struct {
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The session prefers notifications to pushed records, which its link is too slow for.
 	NotificationsOnly bool `protobuf:"varint,4,opt,name=notifications_only,json=notificationsOnly,proto3" json:"notifications_only,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The client knows several nodes, and chooses among them for this session alone.
+	AcceptsHomeAddresses bool `protobuf:"varint,12,opt,name=accepts_home_addresses,json=acceptsHomeAddresses,proto3" json:"accepts_home_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AuthenticateRequest) Reset() {
@@ -516,13 +518,23 @@ func (x *AuthenticateRequest) GetNotificationsOnly() bool {
 	return false
 }
 
+func (x *AuthenticateRequest) GetAcceptsHomeAddresses() bool {
+	if x != nil {
+		return x.AcceptsHomeAddresses
+	}
+	return false
+}
+
 type AuthenticateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State Device_State           `protobuf:"varint,1,opt,name=state,proto3,enum=korvel.v1.Device_State" json:"state,omitempty"`
 	// Zero unless state is ACTIVE.
 	RevocationCount uint64 `protobuf:"varint,2,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	// The node's wall clock. A device dates its KeyPackages by this instead of its own clock.
-	UnixMs        int64 `protobuf:"varint,15,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,15,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// With accepts_home_addresses: the nodes that follow the user's groups, nearest to this one first.
+	// The client should prefer those of them that it knows. Every other node serves it too.
+	HomeAddresses []string `protobuf:"bytes,12,rep,name=home_addresses,json=homeAddresses,proto3" json:"home_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +588,13 @@ func (x *AuthenticateResponse) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *AuthenticateResponse) GetHomeAddresses() []string {
+	if x != nil {
+		return x.HomeAddresses
+	}
+	return nil
 }
 
 type CloseSessionRequest struct {
@@ -1654,17 +1673,19 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"SessionEnd\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\rR\tsessionId\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\x95\x01\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xcb\x01\n" +
 	"\x13AuthenticateRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12-\n" +
-	"\x12notifications_only\x18\x04 \x01(\bR\x11notificationsOnly\"\x89\x01\n" +
+	"\x12notifications_only\x18\x04 \x01(\bR\x11notificationsOnly\x124\n" +
+	"\x16accepts_home_addresses\x18\f \x01(\bR\x14acceptsHomeAddresses\"\xb0\x01\n" +
 	"\x14AuthenticateResponse\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x17\n" +
-	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\"\x15\n" +
+	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\x12%\n" +
+	"\x0ehome_addresses\x18\f \x03(\tR\rhomeAddresses\"\x15\n" +
 	"\x13CloseSessionRequest\"\r\n" +
 	"\vPingRequest\"\xb1\x11\n" +
 	"\aRequest\x12\x0e\n" +

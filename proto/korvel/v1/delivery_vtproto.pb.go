@@ -212,6 +212,7 @@ func (m *AuthenticateRequest) CloneVT() *AuthenticateRequest {
 	r := new(AuthenticateRequest)
 	r.User = m.User
 	r.NotificationsOnly = m.NotificationsOnly
+	r.AcceptsHomeAddresses = m.AcceptsHomeAddresses
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -241,6 +242,11 @@ func (m *AuthenticateResponse) CloneVT() *AuthenticateResponse {
 	r.State = m.State
 	r.RevocationCount = m.RevocationCount
 	r.UnixMs = m.UnixMs
+	if rhs := m.HomeAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HomeAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1240,6 +1246,16 @@ func (m *AuthenticateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsHomeAddresses {
+		i--
+		if m.AcceptsHomeAddresses {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.NotificationsOnly {
 		i--
 		if m.NotificationsOnly {
@@ -1308,6 +1324,15 @@ func (m *AuthenticateResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
 		i--
 		dAtA[i] = 0x78
+	}
+	if len(m.HomeAddresses) > 0 {
+		for iNdEx := len(m.HomeAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HomeAddresses[iNdEx])
+			copy(dAtA[i:], m.HomeAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HomeAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x62
+		}
 	}
 	if m.RevocationCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationCount))
@@ -2712,6 +2737,9 @@ func (m *AuthenticateRequest) SizeVT() (n int) {
 	if m.NotificationsOnly {
 		n += 2
 	}
+	if m.AcceptsHomeAddresses {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2727,6 +2755,12 @@ func (m *AuthenticateResponse) SizeVT() (n int) {
 	}
 	if m.RevocationCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationCount))
+	}
+	if len(m.HomeAddresses) > 0 {
+		for _, s := range m.HomeAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.UnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
@@ -4536,6 +4570,26 @@ func (m *AuthenticateRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NotificationsOnly = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsHomeAddresses", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsHomeAddresses = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4625,6 +4679,38 @@ func (m *AuthenticateResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomeAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HomeAddresses = append(m.HomeAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)

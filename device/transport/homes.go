@@ -1,0 +1,75 @@
+package transport
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/internal/backoff"
+)
+
+// A client that a node directs elsewhere moves within this fraction of the rebalance period.
+const redirectionDivisor = 20
+
+// GetPreferredAddress returns the address of the node that the client uses when it can. That is one of its
+// user's home gateways once a node has named them. An application that saves it for Config.PreferredAddress
+// resumes fastest at its next start.
+func (c *Client) GetPreferredAddress() string { return *c.preferredAddress.Load() }
+
+// offerHomes passes AuthenticateResponse.home_addresses to the connector.
+func (c *connection) offerHomes(addresses []string) {
+	if len(addresses) > 0 {
+		select {
+		case c.homes <- addresses:
+		default:
+		}
+	}
+}
+
+// adoptHomes makes d dial the known ones of homes first, and reports whether the preferred address changed.
+func (d *dialer) adoptHomes(homes []string, currentAddress string) (isChanged bool) {
+	index := slices.IndexFunc(homes, func(address string) bool { return slices.Contains(d.addresses, address) })
+	isChanged = index >= 0 && !slices.Contains(homes, d.preferredAddress)
+	if isChanged {
+		d.preferredAddress = homes[index]
+	}
+	getRank := func(address string) int {
+		switch {
+		case address == d.preferredAddress:
+			return 0
+		case slices.Contains(homes, address):
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(d.addresses, func(a, b string) int { return getRank(a) - getRank(b) })
+	d.nextIndex = (slices.Index(d.addresses, currentAddress) + 1) % len(d.addresses)
+	return isChanged
+}
+
+// scheduleRedirection returns nil if conn is to the preferred node.
+func (c *connector) scheduleRedirection(conn *connection) <-chan time.Time {
+	if conn.address == c.nodes.preferredAddress {
+		return nil
+	}
+	maxDelay := cmp.Or(max(0, c.client.config.RebalancePeriod), defaultRebalancePeriod) / redirectionDivisor
+	return time.After(maxDelay - backoff.DrawJitter(maxDelay*5/6))
+}
+
+func (c *connector) adoptHomes(homes []string, conn *connection) (isChanged bool) {
+	isChanged = c.nodes.adoptHomes(homes, conn.address)
+	c.client.preferredAddress.Store(new(c.nodes.preferredAddress))
+	return isChanged
+}
+
+// followRedirection waits while conn is busy, because a move would slow a revocation.
+func (c *connector) followRedirection(conn *connection) (successor *connection, retry <-chan time.Time) {
+	switch {
+	case c.client.countSessions() > 1:
+		c.adoptHomes([]string{conn.address}, conn)
+		return nil, nil
+	case conn.hasPendingRequests():
+		return nil, c.scheduleRedirection(conn)
+	}
+	return c.returnToPreferredNode(conn), nil
+}

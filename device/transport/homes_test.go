@@ -1,0 +1,20 @@
+package transport
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestDialerPrefersOnlyKnownHomes(t *testing.T) {
+	d := newDialer(Config{Addresses: []string{"a", "b", "c", "d", "e", "f"}, PreferredAddress: "a"})
+	if d.adoptHomes([]string{"unknown"}, "a") || d.adoptHomes([]string{"b", "a"}, "a") || d.preferredAddress != "a" {
+		t.Fatalf("the preferred address is %q, expected a", d.preferredAddress)
+	}
+	if !d.adoptHomes([]string{"unknown", "e", "c"}, "a") || d.preferredAddress != "e" || slices.Contains(d.addresses, "unknown") {
+		t.Fatalf("the dialer prefers %q of %v, expected e and no unknown address", d.preferredAddress, d.addresses)
+	}
+	d.resumeAfter("e")
+	if next := d.addresses[d.nextIndex]; next != "c" {
+		t.Errorf("the address after the failed home is %q, expected the other home c", next)
+	}
+}

@@ -1,0 +1,154 @@
+package affinity
+
+import (
+	"context"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/wirefield"
+)
+
+const (
+	reportInterval = 2 * time.Second
+	// hintInterval is the time for which the users that a home should follow are collected.
+	hintInterval    = 250 * time.Millisecond
+	maxUsersPerHint = 1024
+)
+
+var (
+	reportGateway    = servicepb.NewStub[servicepb.GatewayReport, servicepb.AffinityPlan](servicepb.MethodReportGateway)
+	coordinatorShard = shard.NewID(shard.KindAccount, 0)
+)
+
+// Session describes the session of an active device.
+type Session struct {
+	Organization, User string
+	// AcceptsHomes is AuthenticateRequest.accepts_home_addresses.
+	AcceptsHomes bool
+}
+
+// Config configures a Directory.
+type Config struct {
+	Router shard.Router
+	Zone   string
+	// ClientAddress is this node's address as clients know it, or empty.
+	ClientAddress string
+	// Sessions yields the gateway's sessions.
+	Sessions iter.Seq[Session]
+	// RetainUser makes this gateway follow the groups of a user.
+	RetainUser func(user string)
+}
+
+// Directory is a gateway's copy of the plan. It is safe for concurrent use.
+type Directory struct {
+	config Config
+	record *servicepb.GatewayRecord
+
+	mutex sync.Mutex
+	plan  *plan
+	// hints holds, for each home, the users that it has yet to be told of.
+	hints map[shard.NodeID][]string
+}
+
+// NewDirectory returns a Directory with an empty plan.
+func NewDirectory(config Config) *Directory {
+	d := &Directory{config: config, plan: newPlan(&servicepb.AffinityPlan{}), hints: map[shard.NodeID][]string{}}
+	d.record = &servicepb.GatewayRecord{
+		NodeId: uint64(config.Router.NodeID()), Zone: config.Zone, Address: config.ClientAddress, RunId: rand.Uint64(),
+	}
+	config.Router.RegisterNodeHandler(servicepb.NodeMethodRetainUsers, func(request shard.Request) {
+		request.ServeInGoroutine(d.retainUsers)
+	})
+	return d
+}
+
+func (d *Directory) retainUsers(_ context.Context, payload []byte) ([]byte, error) {
+	var hint servicepb.UserList
+	err := hint.UnmarshalVT(payload)
+	for _, user := range hint.Users {
+		d.config.RetainUser(user)
+	}
+	return nil, err
+}
+
+// AssignHomes makes the homes of the user of session follow that user's groups, and returns the addresses
+// to which the client is directed.
+func (d *Directory) AssignHomes(session Session) (addresses []string, isElsewhere bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	// A client that ignores the addresses is unlikely to reach a home, unless every gateway is one.
+	if !session.AcceptsHomes && len(d.plan.Gateways) > tierCount {
+		return nil, false
+	}
+	homes := d.plan.listHomes(session.Organization, session.User, d.record.NodeId)
+	for _, home := range homes {
+		d.hints[shard.NodeID(home.NodeId)] = append(d.hints[shard.NodeID(home.NodeId)], session.User)
+		// A new gateway keeps its clients until the plan includes it.
+		if home.Address != "" && session.AcceptsHomes && hasNode(d.plan.Gateways, d.record.NodeId) {
+			addresses = append(addresses, home.Address)
+		}
+	}
+	return addresses, len(addresses) > 0 && !hasNode(homes, d.record.NodeId)
+}
+
+// Run reports the gateway's sessions and sends hints until ctx ends.
+func (d *Directory) Run(ctx context.Context) {
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	sender.Go(func() {
+		for shard.SleepContext(ctx, hintInterval) {
+			d.sendHints()
+		}
+	})
+	for shard.SleepContext(ctx, reportInterval) {
+		d.sendReport(ctx)
+	}
+}
+
+// sendHints ignores failures. A home that misses a hint reads the user's groups when a device arrives.
+func (d *Directory) sendHints() {
+	d.mutex.Lock()
+	hints := d.hints
+	d.hints = map[shard.NodeID][]string{}
+	d.mutex.Unlock()
+	for node, users := range hints {
+		for batch := range slices.Chunk(users, maxUsersPerHint) {
+			payload := wirefield.EncodeMessage(&servicepb.UserList{Users: batch})
+			_ = d.config.Router.SendToNode(node, traffic.Bulk, servicepb.NodeMethodRetainUsers, payload)
+		}
+	}
+}
+
+// sendReport is the only writer of d.plan.
+func (d *Directory) sendReport(ctx context.Context) {
+	report, counts := &servicepb.GatewayReport{Gateway: d.record, PlanVersion: d.plan.Version}, map[string]uint64{}
+	for session := range d.config.Sessions {
+		counts[session.Organization]++
+	}
+	if len(counts) == 0 && !hasNode(d.plan.Gateways, d.record.NodeId) {
+		return // Clients may not know this node.
+	}
+	for organization, count := range counts {
+		report.Organizations = append(report.Organizations, &servicepb.OrganizationWeight{Organization: organization, SessionCount: count})
+	}
+	next, err := reportGateway.Call(ctx, d.config.Router, coordinatorShard, report)
+	if err == nil && next.Version == 0 && d.plan.Version != 0 {
+		report.Plan = d.plan.AffinityPlan
+		next, err = reportGateway.Call(ctx, d.config.Router, coordinatorShard, report)
+	}
+	if err != nil || next.Version == 0 || next.Version == d.plan.Version {
+		return
+	}
+	d.mutex.Lock()
+	d.plan = newPlan(next)
+	d.mutex.Unlock()
+	for session := range d.config.Sessions { // Homes have changed or restarted.
+		d.AssignHomes(session)
+	}
+}

@@ -1,0 +1,80 @@
+// Package affinity assigns each user up to three home gateways, in different zones, so that few gateways
+// serve an organization. The homes follow the user's groups even while no device is connected to them, and
+// clients are directed to them. Any gateway still serves any device.
+//
+// The organizations lie side by side on a line, each with a length in proportion to its sessions, and a
+// hash of the name selects a user's point in the organization's interval. The gateways, sorted by zone, form
+// three tiers, and each tier divides the line equally. So the load is even, a small organization has one
+// gateway in each zone, and a large one has as many as it fills.
+//
+// The plan is soft state of the leader of the first account shard. See journal/home-gateways.md.
+package affinity
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"korvel.example/korvel/internal/servicepb"
+)
+
+const tierCount = 3
+
+// interval is a part of the line [0, 1).
+type interval struct{ start, length float64 }
+
+// plan is an AffinityPlan with its intervals. It is immutable.
+type plan struct {
+	*servicepb.AffinityPlan
+	intervals map[string]interval
+}
+
+func newPlan(message *servicepb.AffinityPlan) *plan {
+	return &plan{message, computeIntervals(message.Organizations)}
+}
+
+func computeIntervals(weights []*servicepb.OrganizationWeight) map[string]interval {
+	var total, start float64
+	for _, weight := range weights {
+		total += float64(weight.SessionCount)
+	}
+	intervals := make(map[string]interval, len(weights))
+	for _, weight := range weights {
+		length := float64(weight.SessionCount) / max(total, 1)
+		intervals[weight.Organization] = interval{start, length}
+		start += length
+	}
+	return intervals
+}
+
+func (p *plan) getTier(index int) []*servicepb.GatewayRecord {
+	count := len(p.Gateways)
+	return p.Gateways[index*count/tierCount : (index+1)*count/tierCount]
+}
+
+func hasNode(gateways []*servicepb.GatewayRecord, nodeID uint64) bool {
+	return slices.ContainsFunc(gateways, func(gateway *servicepb.GatewayRecord) bool { return gateway.NodeId == nodeID })
+}
+
+// listHomes returns the homes of user, first the one in the tier of the node nodeID. It returns none for
+// an organization that the plan lacks.
+func (p *plan) listHomes(organization, user string, nodeID uint64) (homes []*servicepb.GatewayRecord) {
+	own, found := p.intervals[organization]
+	if !found && len(p.Gateways) > tierCount {
+		return nil
+	}
+	point := own.start + own.length*float64(xxhash.Sum64String(user)>>32)/(1<<32)
+	for index := range tierCount {
+		tier := p.getTier(index)
+		if len(tier) == 0 {
+			continue
+		}
+		home := tier[min(int(point*float64(len(tier))), len(tier)-1)]
+		if hasNode(tier, nodeID) {
+			homes = slices.Insert(homes, 0, home)
+		} else {
+			homes = append(homes, home)
+		}
+	}
+	return homes
+}

@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const lazyGroupCount, lazyMemberCount = 300, 40
+
+// refreshAllGroups has the user of the first session refresh quiet groups, and one active group, the last.
+func refreshAllGroups(t *testing.T, b *backend, g *Gateway) (sessions []*testSession, ids []groupID) {
+	var users []string
+	sessions = openSessions(t, g, lazyMemberCount)
+	for _, s := range sessions {
+		users = append(users, s.user)
+	}
+	ids = b.createGroups(lazyGroupCount, users...)
+	for _, s := range sessions {
+		s.expectChangedGroups(s.sendRequest(buildResume(ids, false)))
+	}
+	time.Sleep(5 * time.Second)
+	b.appendRecord(ids[len(ids)-1], nil, nil, nil)
+	for _, id := range ids[:len(ids)-3] {
+		b.appendRefresh(id, users[0])
+	}
+	time.Sleep(time.Millisecond) // The last groups find the allowance of prompt deliveries used.
+	for _, id := range ids[len(ids)-3:] {
+		b.appendRefresh(id, users[0])
+	}
+	time.Sleep(flushInterval)
+	return sessions, ids
+}
+
+// expectPromptRecords checks the records that s receives within a tick of action.
+func (s *testSession) expectPromptRecords(action func(), expected ...uint64) {
+	s.t.Helper()
+	previousCount := len(s.getPushes().sequences)
+	action()
+	time.Sleep(2 * flushInterval)
+	if received := s.getPushes().sequences[previousCount:]; !slices.Equal(received, expected) {
+		s.t.Errorf("%s received the records %v, expected %v", s.user, received, expected)
+	}
+}
+
+func TestRefreshesOfQuietGroupsArePushedLaterAndOnce(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		sessions, ids := refreshAllGroups(t, b, g)
+		author, member := sessions[0], sessions[1]
+		time.Sleep(2 * time.Second)
+		if count := len(author.getPushes().sequences); count != lazyGroupCount+1 {
+			t.Errorf("the author has %d records, expected %d", count, lazyGroupCount+1)
+		}
+		if sequences := member.getPushes().sequences; len(sequences) > lazyGroupCount/10 || !slices.Contains(sequences, 3) {
+			t.Errorf("a member has the records %v, expected the active group's commit and at most a tenth of all", sequences)
+		}
+		member.expectPromptRecords(func() { b.appendRecord(ids[len(ids)-2], nil, nil, nil) }, 2, 3)
+		member.expectPromptRecords(func() { b.appendRecord(ids[len(ids)-3], nil, nil, []string{member.user}) }, 2, 3)
+		time.Sleep(10 * time.Second)
+		for _, s := range sessions {
+			if count := len(s.getPushes().sequences); count != lazyGroupCount+3 {
+				t.Errorf("%s has %d records, expected %d", s.user, count, lazyGroupCount+3)
+			}
+		}
+		expectMetric(t, g, "notifications_total", 0)
+		expectMetric(t, g, "record_reads_total", 0)
+	})
+}
+
+func TestHeldCommitsArePushedAtOnceToARefreshingUser(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		sessions, _ := refreshAllGroups(t, b, g)
+		s, update := sessions[1], &korvelv1.AccountUpdate{RevocationCount: 1, Revocations: []*korvelv1.RevocationStatus{{}}}
+		b.publisher.PublishAccountUpdate(servicepb.LocateAccount(testLayout, s.user), s.user, update)
+		time.Sleep(flushInterval)
+		if count := len(s.getPushes().sequences); count != lazyGroupCount+1 {
+			t.Errorf("the refreshing user has %d records, expected %d", count, lazyGroupCount+1)
+		}
+	})
+}
