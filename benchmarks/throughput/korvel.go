@@ -40,7 +40,9 @@ func (s *korvelSystem) connectCluster(ctx context.Context) (err error) {
 	}
 	s.cluster, err = localcluster.Start(ctx, localcluster.Options{
 		NodeCount: s.nodeCount, Executable: s.executable, Environment: []string{fmt.Sprint("GOMAXPROCS=", s.coresPerNode)},
-		Configure: func(config *node.Config) { config.Cluster.GroupShards = s.shardCount },
+		Configure: func(config *node.Config) {
+			config.Cluster.GroupShards, config.Storage.SegmentAge.Duration = s.shardCount, s.segmentAge
+		},
 	})
 	if err != nil {
 		return err

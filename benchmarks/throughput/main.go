@@ -29,7 +29,7 @@ type options struct {
 	groupCount, shardCount, connectionCount, maxInFlight int
 	messageBytes, coresPerNode, nodeCount                int
 	zipfExponent                                         float64
-	warmup, duration                                     time.Duration
+	warmup, duration, segmentAge, rebuildDelay           time.Duration
 	clientProfilePath                                    string
 	startTime                                            time.Time
 }
@@ -59,6 +59,8 @@ func main() {
 	flag.Float64Var(&o.zipfExponent, "zipf", 0.8, "Zipf exponent over groups")
 	flag.DurationVar(&o.warmup, "warmup", 3*time.Second, "unmeasured load before each phase")
 	flag.DurationVar(&o.duration, "duration", 20*time.Second, "measured time of each phase")
+	flag.DurationVar(&o.segmentAge, "segment-age", 0, "storage.segment_age of the local Korvel nodes; 0 is the default")
+	flag.DurationVar(&o.rebuildDelay, "rebuild-after", 0, "if set, erase a local Korvel node after this idle time and time its rebuild")
 	flag.StringVar(&o.executable, "korvel", "", "korvel binary to measure instead of this checkout")
 	flag.StringVar(&o.profilePath, "cpuprofile", "", "file for a CPU profile of the first Korvel node in the last phase")
 	flag.StringVar(&o.clientProfilePath, "profile", "", "client profile of a running Korvel cluster with a development issuer; the server figures are then zero")
@@ -94,6 +96,10 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 	if o.clientProfilePath != "" && (o.system != "korvel" || o.executable != "" || o.profilePath != "" || o.shardCount != 0) {
 		return errors.New("-profile excludes -system nats, -korvel, -cpuprofile and -shards")
 	}
+	if o.rebuildDelay > 0 && (o.system != "korvel" || o.clientProfilePath != "" || o.nodeCount < defaultNodeCount) {
+		return errors.New("-rebuild-after needs at least 3 local Korvel nodes")
+	}
+	outerContext := ctx // outlives the connections, which a rebuild breaks
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	load := newGenerator(o, fail)
@@ -111,5 +117,8 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 	if err := runPhases(ctx, load, target); err != nil {
 		return err
 	}
-	return target.verifyMessages(ctx, load.messages)
+	if err := target.verifyMessages(ctx, load.messages); err != nil || o.rebuildDelay <= 0 {
+		return err
+	}
+	return target.(*korvelSystem).measureRebuild(outerContext)
 }

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -156,4 +157,27 @@ func TestInterruptedRestoreDoesNotStartEmpty(t *testing.T) {
 	}
 	requireNoError(t, c.restoreNode(1, source))
 	c.startInitialMembers()
+}
+
+// BenchmarkRestore loads a backup of 512 MiB that was built offline.
+func BenchmarkRestore(b *testing.B) {
+	const rowCount, rowBytes = 1 << 17, 512
+	layout, directory := shard.Layout{AccountShardCount: 2, GroupShardCount: 6}, b.TempDir()
+	state, ids := shard.NewMemoryStore(), layout.ListShards(shard.KindAccount, shard.KindGroup)
+	for index := range rowCount {
+		state.Set(fmt.Appendf(nil, "%032d", index), make([]byte, rowBytes-32))
+	}
+	writer, err := backup.Create(directory, layout)
+	for _, id := range ids {
+		requireNoError(b, err, writer.CopyShard(id, state))
+	}
+	requireNoError(b, writer.Commit())
+	source, err := backup.Open(directory)
+	requireNoError(b, err)
+	b.SetBytes(int64(len(ids)) * rowCount * rowBytes)
+	for b.Loop() {
+		config := Config{NodeID: 1, InitialMembers: []Member{{ID: 1}}, Layout: layout, DataDirectory: b.TempDir()}
+		_, err := RestoreNode(b.Context(), config, source, RestoreOptions{})
+		requireNoError(b, err)
+	}
 }

@@ -1,7 +1,10 @@
 package rafthost
 
 import (
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,7 +18,9 @@ const (
 	maxFlushHeadroomBytes = 256 << 20
 	// reclaimTicks is the interval at which deleted rows are considered for compaction.
 	reclaimTicks = 100
-	// minReclaimedBytes is the least deleted data that justifies compacting a shard.
+	// reclaimIdleFactor is the ratio of idle to busy time of those compactions, unless the disk is low.
+	reclaimIdleFactor = 50
+	// minReclaimedBytes is the least deleted data that justifies one.
 	minReclaimedBytes = 256 << 10
 )
 
@@ -69,29 +74,43 @@ func (r *replica) updateReserveUse(l *leadership) {
 	l.isUsingReserve.Store(lowCount > 0 && 2*spareCount <= len(r.membership.Voters))
 }
 
-// reclaimDiskSpace compacts shards that have deleted much of their data. Pebble
-// compacts only in response to writes, of which an idle or full node has few.
+// reclaimDiskSpace frees the space of deleted rows and moved shards. Pebble compacts
+// only in response to writes, of which an idle or full node has few.
 func (h *Host) reclaimDiskSpace() {
+	var nextCompactionTime time.Time
 	for wasLow := false; shard.SleepContext(h.ctx, reclaimTicks*h.config.TickInterval); {
-		isLow := h.disk.isLow.Load()
-		for id, r := range h.getReplicas() {
-			keys, deletedBytes := getKeyRange(id), r.applier.store.deletedBytes.Load()
-			// deletedBytes omits what was deleted before a restart, so a low disk compacts every shard once.
-			if deletedBytes < minReclaimedBytes && (!isLow || wasLow) {
-				continue
-			}
-			storedBytes, err := h.storage.db.EstimateDiskUsage(keys.Start, keys.End)
-			if err == nil && (isLow || 2*uint64(deletedBytes) >= storedBytes) {
-				r.applier.store.deletedBytes.Add(-deletedBytes)
-				err = h.storage.db.Compact(h.ctx, keys.Start, keys.End, true)
-			}
-			if err != nil && h.ctx.Err() == nil {
-				r.logger.Warn("compacting deleted rows failed", "error", err.Error())
-			}
+		err, isLow, start := h.deleteMovedSegments(), h.disk.isLow.Load(), time.Now()
+		if isLow || start.After(nextCompactionTime) {
+			// The counts omit what was deleted before a restart, so a low disk compacts every shard once.
+			err = errors.Join(err, h.compactDeletedRows(isLow, isLow && !wasLow))
+			nextCompactionTime = time.Now().Add(reclaimIdleFactor * time.Since(start))
 		}
 		wasLow = isLow
-		if err := h.deleteMovedSegments(); err != nil && h.ctx.Err() == nil {
-			h.config.Logger.Warn("deleting the segments of a moved shard failed", "error", err.Error())
+		if err != nil && h.ctx.Err() == nil {
+			h.config.Logger.Warn("freeing disk space failed", "error", err.Error())
 		}
 	}
+}
+
+// compactDeletedRows uses one compaction for all shards, because they share their newest tables.
+func (h *Host) compactDeletedRows(isDiskLow, includeAll bool) error {
+	deletedBytes, totalBytes := map[shard.ID]int64{}, int64(0)
+	replicas := h.getReplicas()
+	for id, r := range replicas {
+		if byteCount := r.applier.store.deletedBytes.Load(); byteCount > 0 || includeAll {
+			deletedBytes[id], totalBytes = byteCount, totalBytes+byteCount
+		}
+	}
+	if len(deletedBytes) == 0 || totalBytes < minReclaimedBytes && !includeAll {
+		return nil
+	}
+	ids := slices.Sorted(maps.Keys(deletedBytes))
+	start, end := getKeyRange(ids[0]).Start, getKeyRange(ids[len(ids)-1]).End
+	if !isDiskLow && 2*uint64(totalBytes) < h.GetStoreStatistics().LiveBytes {
+		return nil
+	}
+	for id, byteCount := range deletedBytes {
+		replicas[id].applier.store.deletedBytes.Add(-byteCount)
+	}
+	return h.storage.db.Compact(h.ctx, start, end, true)
 }

@@ -41,6 +41,8 @@ func buildPebbleOptions(config HostConfig, disk *stateFS) *pebble.Options {
 	// A flushable ingestion relies on Pebble's log for durability.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return buildSeparationPolicy(false) }
+	// Archiving deletes every record, so all tables are dense in tombstones. See journal/segments.md.
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	// Most values are ciphertext, keys and signatures.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.EnsureDefaults()
@@ -50,7 +52,7 @@ func buildPebbleOptions(config HostConfig, disk *stateFS) *pebble.Options {
 // buildSeparationPolicy makes compactions move references instead of message bodies.
 // See journal/message-storage.md.
 func buildSeparationPolicy(isDiskLow bool) pebble.ValueSeparationPolicy {
-	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 1000, TargetGarbageRatio: 0.25}
+	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 1000, TargetGarbageRatio: 0.5}
 	if isDiskLow {
 		policy.TargetGarbageRatio = 0.02
 	}
