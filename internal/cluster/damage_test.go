@@ -81,7 +81,8 @@ func (c *testCluster) storeUnreadValues() {
 func (c *testCluster) waitForNodeFailure(id shard.NodeID) {
 	c.t.Helper()
 	select {
-	case <-c.machines[id].node.Failed():
+	case err := <-c.machines[id].node.Failed():
+		c.t.Logf("node %d failed: %v", id, err)
 	case <-time.After(conditionTimeout):
 		c.t.Fatalf("timeout waiting for node %d to fail", id)
 	}

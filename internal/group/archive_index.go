@@ -88,6 +88,7 @@ func (v *View) readRangeParts(id ID, segment shard.Segment) *grouppb.ArchiveInde
 
 // scanSegment fails the whole view if the file is missing, so that its rows never read as expired (P7).
 func (v *View) scanSegment(segment shard.Segment, start, end []byte, visit func(key, value []byte) bool) {
+	v.segmentReadCount++
 	err := v.segments.ScanSegment(segment, start, end, visit)
 	if errors.Is(err, shard.ErrSegmentUnavailable) {
 		err = korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "%v", err)

@@ -14,6 +14,8 @@ import (
 const (
 	defaultFetchBytes = 1 << 20
 	maxFetchBytes     = 4 << 20
+	// maxSegmentReads bounds the time of one page of a history that is spread over many files.
+	maxSegmentReads = 64
 	// The replay limit keeps padded records from delaying a refresh (P3).
 	baseReplayBytes      = 32 << 10
 	replayBytesPerMember = 256
@@ -86,7 +88,8 @@ func (v *View) appendRecords(response *korvelv1.FetchResponse, id ID, first, las
 			return false // A RESTORE record starts a reply of its own.
 		}
 		isOptional := len(response.Records) >= limit.minCount
-		if isOptional && len(encoded) > remainingBytes {
+		isPageSlow := limit.minCount > 0 && v.segmentReadCount > maxSegmentReads
+		if isOptional && (len(encoded) > remainingBytes || isPageSlow) {
 			return false
 		}
 		stored := v.readRecord(id, bytes.Clone(encoded))

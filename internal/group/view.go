@@ -14,7 +14,8 @@ import (
 type View struct {
 	reader shard.Reader
 	// segments is nil in Apply, which must not depend on the files of one replica.
-	segments shard.SegmentReader
+	segments         shard.SegmentReader
+	segmentReadCount int
 	// err is the first decoding failure. It overrides the callback's result.
 	err error
 }

@@ -9,7 +9,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/group/grouptest"
+	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -23,6 +25,16 @@ func (f *fixture) countSegments() (segmentCount int) {
 		return nil
 	})
 	return segmentCount
+}
+
+func (f *fixture) fetchAllRecords(member *grouptest.Member, cursor uint64) (records []*korvelv1.Record) {
+	for {
+		page := f.fetchRecords(member, cursor).Records
+		if len(page) == 0 {
+			return records
+		}
+		records, cursor = append(records, page...), page[len(page)-1].Sequence
+	}
 }
 
 func TestArchivedHistoryReadsAsItDidInTheState(t *testing.T) {
@@ -66,7 +78,7 @@ func TestArchivedHistoryReadsAsItDidInTheState(t *testing.T) {
 		for first := uint64(1); first <= uint64(len(records)); time.Sleep(testRetention/5 + time.Millisecond) {
 			first = f.fetchRecords(owner, 0).FirstSequence
 			for cursor := range uint64(len(records)) {
-				actual := &korvelv1.FetchResponse{Records: f.fetchRecords(owner, cursor).Records}
+				actual := &korvelv1.FetchResponse{Records: f.fetchAllRecords(owner, cursor)}
 				if expected := records[max(cursor, first-1):]; !proto.Equal(actual, &korvelv1.FetchResponse{Records: expected}) {
 					f.Fatalf("the %d records after %d differ from the expected %d", len(actual.Records), cursor, len(expected))
 				}
@@ -95,6 +107,22 @@ func TestStateAndLookupsDoNotGrowWithHistory(t *testing.T) {
 			if scanCount := disk.ScanCount.Load(); fetched.Records[0].Sequence != cursor+1 || scanCount > 12 {
 				f.Fatalf("the fetch after %d returned record %d with %d reads of segments", cursor, fetched.Records[0].Sequence, scanCount)
 			}
+		}
+	})
+}
+
+func TestArchivingCrossesTheHoleInARestoredLog(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		step := &servicepb.RestoreStep{Kind: servicepb.RestoreStep_RESTORE_GROUPS, Incarnation: 1}
+		command := &grouppb.Command{Body: &grouppb.Command_Restore{Restore: step}}
+		if _, err := f.cluster.Service(groupShard).(*service).proposeCommand(f.Context(), command); err != nil {
+			f.Fatal(err)
+		}
+		expected := &korvelv1.FetchResponse{Records: f.fetchAllRecords(f.members[0], 0)}
+		time.Sleep(archiveDelay)
+		actual := &korvelv1.FetchResponse{Records: f.fetchAllRecords(f.members[0], 0)}
+		if len(actual.Records) != 3 || !proto.Equal(actual, expected) || f.countSegments() != 2 {
+			f.Errorf("fetched %d records from %d segments, expected the same 3 from 2", len(actual.Records), f.countSegments())
 		}
 	})
 }
