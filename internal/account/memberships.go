@@ -44,8 +44,12 @@ func (e *editor) applyReport(report *servicepb.MembershipReport) {
 	}
 	if membership := report.Membership; membership != nil {
 		// By I5, a report about a group with no entry and no intent predates an expired tombstone.
-		row := e.getMembership(membership.GroupId)
-		if row != nil && isNewer(membership, row.Membership) || row == nil && (intent != nil || e.hasIntentInGroup(membership.GroupId)) {
+		row, origin := e.getMembership(membership.GroupId), intent
+		if row == nil && origin == nil {
+			origin = e.findIntentInGroup(membership.GroupId)
+		}
+		if row != nil && isNewer(membership, row.Membership) || row == nil && origin != nil {
+			membership.CreatorTag = origin.GetJoin().GetCreatorTag()
 			e.replaceMembership(row, membership)
 		}
 	}
@@ -54,9 +58,10 @@ func (e *editor) applyReport(report *servicepb.MembershipReport) {
 	}
 }
 
-func (e *editor) hasIntentInGroup(groupID []byte) (found bool) {
-	scanRows(e.store, tableIntent.buildUserKey(e.user, groupID), nil, func(*accountpb.Intent) bool {
-		found = true
+// findIntentInGroup returns the open intent with the lowest epoch, or nil.
+func (e *editor) findIntentInGroup(groupID []byte) (found *accountpb.Intent) {
+	scanRows(e.store, tableIntent.buildUserKey(e.user, groupID), nil, func(intent *accountpb.Intent) bool {
+		found = intent
 		return false
 	})
 	return found
@@ -68,6 +73,7 @@ func (e *editor) replaceMembership(previousRow *accountpb.MembershipRow, next *k
 	}
 	e.MembershipVersion = max(e.MembershipVersion, e.getRollbackStart()) + 1
 	next.Incarnation = korvelv1.GetIncarnation(e.MembershipVersion)
+	next.CreatorTag = cmp.Or(previousRow.GetMembership().GetCreatorTag(), next.CreatorTag)
 	e.change.Memberships = append(e.change.Memberships, next)
 	row := &accountpb.MembershipRow{Membership: next, Version: e.MembershipVersion}
 	if previousRow.GetIsCountedAsEvicted() {

@@ -51,8 +51,16 @@ func (d *Device) dispatchRefreshes(ctx context.Context) error {
 		return err
 	}
 	r.isOrderOutdated.Store(false)
-	groups := d.sortGroups()
-	err = c.dispatchGroups(r, groups, r.enabledCount.Load())
+	ownGroups, suspectGroups := d.splitByCreator(d.getGroups())
+	if err := c.dispatchShare(r, sortGroups(ownGroups)); err != nil {
+		return err
+	}
+	return c.dispatchShare(r, sortGroups(suspectGroups))
+}
+
+// dispatchShare starts this device's part of the refresh of groups.
+func (c *connection) dispatchShare(r *refresher, groups []*group) error {
+	err := c.dispatchGroups(r, groups, r.enabledCount.Load())
 	if share := r.share.Load(); share != nil && len(groups) > maxUnsharedGroups {
 		for offset := 0; offset < share.helperCount && err == nil; offset++ {
 			err = c.dispatchGroups(r, selectStripe(groups, (share.index+offset)%share.helperCount, share.helperCount), share.revocationCount)
@@ -63,10 +71,10 @@ func (d *Device) dispatchRefreshes(ctx context.Context) error {
 
 // sortGroups returns the user's groups in refresh order. Most are sorted by ID, on which siblings
 // agree whatever their state, and which spreads the sizes evenly.
-func (d *Device) sortGroups() []*group {
+func sortGroups(groups []*group) []*group {
 	type sortKey struct{ epoch, memberCount uint64 }
 	keys := map[*group]sortKey{}
-	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
+	groups = slices.DeleteFunc(groups, func(g *group) bool {
 		view := g.getView()
 		keys[g] = sortKey{view.epoch, uint64(view.memberCount)}
 		if view.needsJoin() {

@@ -273,8 +273,10 @@ type PrepareJoin struct {
 	KeyPackageRef []byte `protobuf:"bytes,2,opt,name=key_package_ref,json=keyPackageRef,proto3" json:"key_package_ref,omitempty"`
 	// The revocation count in the joining leaf's credential.
 	RevocationCount uint64 `protobuf:"varint,3,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a creation: as in korvel.v1.Membership.
+	CreatorTag    uint32 `protobuf:"fixed32,10,opt,name=creator_tag,json=creatorTag,proto3" json:"creator_tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrepareJoin) Reset() {
@@ -324,6 +326,13 @@ func (x *PrepareJoin) GetKeyPackageRef() []byte {
 func (x *PrepareJoin) GetRevocationCount() uint64 {
 	if x != nil {
 		return x.RevocationCount
+	}
+	return 0
+}
+
+func (x *PrepareJoin) GetCreatorTag() uint32 {
+	if x != nil {
+		return x.CreatorTag
 	}
 	return 0
 }
@@ -1537,11 +1546,14 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vcommit_hash\x18\x04 \x01(\fR\n" +
-	"commitHash\"\x97\x01\n" +
+	"commitHash\"\xb8\x01\n" +
 	"\vPrepareJoin\x125\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1b.korvel.service.JoinAttemptR\aattempt\x12&\n" +
 	"\x0fkey_package_ref\x18\x02 \x01(\fR\rkeyPackageRef\x12)\n" +
-	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\"G\n" +
+	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12\x1f\n" +
+	"\vcreator_tag\x18\n" +
+	" \x01(\aR\n" +
+	"creatorTag\"G\n" +
 	"\x12PrepareJoinRequest\x121\n" +
 	"\x05joins\x18\x01 \x03(\v2\x1b.korvel.service.PrepareJoinR\x05joins\"=\n" +
 	"\x13PrepareJoinResponse\x12&\n" +

@@ -5,6 +5,7 @@
 package servicepb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -103,6 +104,7 @@ func (m *PrepareJoin) CloneVT() *PrepareJoin {
 	r := new(PrepareJoin)
 	r.Attempt = m.Attempt.CloneVT()
 	r.RevocationCount = m.RevocationCount
+	r.CreatorTag = m.CreatorTag
 	if rhs := m.KeyPackageRef; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -865,6 +867,12 @@ func (m *PrepareJoin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CreatorTag != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.CreatorTag))
+		i--
+		dAtA[i] = 0x55
 	}
 	if m.RevocationCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationCount))
@@ -2212,6 +2220,9 @@ func (m *PrepareJoin) SizeVT() (n int) {
 	if m.RevocationCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationCount))
 	}
+	if m.CreatorTag != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3279,6 +3290,16 @@ func (m *PrepareJoin) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatorTag", wireType)
+			}
+			m.CreatorTag = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CreatorTag = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -305,6 +305,7 @@ func (c *call) createGroup(request *korvelv1.CreateGroupRequest) (*korvelv1.Comm
 	if err != nil {
 		return nil, err
 	}
+	admission.Joins[0].CreatorTag = korvelv1.ComputeDeviceTag(c.caller.DeviceKey)
 	response, exists := &korvelv1.CommitResponse{}, false
 	if err = c.prepareJoins(admission.Joins); err == nil {
 		response.Sequence, err = c.proposeAdmission(admission)

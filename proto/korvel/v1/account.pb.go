@@ -564,6 +564,8 @@ type Membership struct {
 	JoinSequence uint64 `protobuf:"varint,5,opt,name=join_sequence,json=joinSequence,proto3" json:"join_sequence,omitempty"`
 	// Another member's commit made the latest change, by covering the user's Update proposal.
 	Delegated bool `protobuf:"varint,6,opt,name=delegated,proto3" json:"delegated,omitempty"`
+	// If one of the user's devices created the group: ComputeDeviceTag of its key.
+	CreatorTag uint32 `protobuf:"fixed32,10,opt,name=creator_tag,json=creatorTag,proto3" json:"creator_tag,omitempty"`
 	// That of the entry's membership version. A rollback gives every remaining entry a new version.
 	Incarnation   uint64 `protobuf:"varint,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -640,6 +642,13 @@ func (x *Membership) GetDelegated() bool {
 		return x.Delegated
 	}
 	return false
+}
+
+func (x *Membership) GetCreatorTag() uint32 {
+	if x != nil {
+		return x.CreatorTag
+	}
+	return 0
 }
 
 func (x *Membership) GetIncarnation() uint64 {
@@ -2173,7 +2182,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"REVOCATION\x10\x05\x12\v\n" +
 	"\aRESTORE\x10\n" +
-	"\"\xc6\x02\n" +
+	"\"\xe7\x02\n" +
 	"\n" +
 	"Membership\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x121\n" +
@@ -2181,7 +2190,10 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12#\n" +
 	"\rjoin_sequence\x18\x05 \x01(\x04R\fjoinSequence\x12\x1c\n" +
-	"\tdelegated\x18\x06 \x01(\bR\tdelegated\x12 \n" +
+	"\tdelegated\x18\x06 \x01(\bR\tdelegated\x12\x1f\n" +
+	"\vcreator_tag\x18\n" +
+	" \x01(\aR\n" +
+	"creatorTag\x12 \n" +
 	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\">\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +

@@ -5,6 +5,7 @@
 package korvelv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -117,6 +118,7 @@ func (m *Membership) CloneVT() *Membership {
 	r.Sequence = m.Sequence
 	r.JoinSequence = m.JoinSequence
 	r.Delegated = m.Delegated
+	r.CreatorTag = m.CreatorTag
 	r.Incarnation = m.Incarnation
 	if rhs := m.GroupId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -945,6 +947,12 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.CreatorTag != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.CreatorTag))
+		i--
+		dAtA[i] = 0x55
 	}
 	if m.Delegated {
 		i--
@@ -2443,6 +2451,9 @@ func (m *Membership) SizeVT() (n int) {
 	if m.Delegated {
 		n += 2
 	}
+	if m.CreatorTag != 0 {
+		n += 5
+	}
 	if m.Incarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
 	}
@@ -3698,6 +3709,16 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Delegated = bool(v != 0)
+		case 10:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatorTag", wireType)
+			}
+			m.CreatorTag = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CreatorTag = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
