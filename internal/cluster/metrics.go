@@ -24,6 +24,7 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit("peer_writes_total", "Coalesced writes to other nodes.", float64(transport.WriteCount))
 	emit("peer_sent_bytes_total", "Bytes sent to other nodes.", float64(transport.SentBytes))
 	emit("pacing_period_seconds", "Period at which the node batches its work; 0 under light load.", n.Pacer().GetPeriod().Seconds())
+	emit("load_state", "2 while work leaves the node because it is slow, 1 while it takes no new work.", float64(n.GetLoadState()))
 	link := n.GetLink().GetStatistics()
 	emit("link_window_bytes", "Limit of the ordinary bytes in flight on the node's network link.", float64(link.WindowBytes))
 	for queue := range traffic.QueueCount {

@@ -49,6 +49,7 @@ type Node struct {
 	host       *rafthost.Host // nil on a gateway-only node
 	failure    chan error
 	closeOnce  func() error
+	loadState  atomic.Int32     // a traffic.LoadState
 	meter      utilizationMeter // belongs to runMembership
 	// initialReplicaID is this node's Raft ID if the cluster is created now. It
 	// is never stored beforehand, so no restored disk can claim it again (I8).
@@ -79,6 +80,7 @@ func Start(config Config) (*Node, error) {
 	n.registerHandlers()
 	n.transport.StartAccepting(config.Listener)
 	n.goroutines.Go(n.runMembership)
+	n.goroutines.Go(n.monitorLoad)
 	return n, nil
 }
 

@@ -112,7 +112,7 @@ func (l *placementLeader) runPlanner() {
 func (s *placementService) HandleRequest(request shard.Request) {
 	leader := s.leader.Load()
 	switch {
-	case leader == nil || leader.ctx != request.Context:
+	case leader == nil || leader.ctx.Done() != request.Context.Done():
 		request.Reply(nil, shard.ErrNotLeader)
 	case request.Method == placementReport:
 		serveJSON(request, leader.receiveReport)

@@ -9,6 +9,7 @@ import (
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/tracing"
 	"korvel.example/korvel/internal/traffic"
 )
 
@@ -50,16 +51,22 @@ func (r *router) CallAsync(ctx context.Context, id shard.ID, method shard.Method
 	default:
 		message := peer.Message{Method: methodShardRequest, Tag: uint64(id)<<32 | uint64(method), Payload: payload}
 		message.Lane, message.Deadline = peer.SelectCallLane(traffic.GetClass(ctx)), traffic.GetDeadline(ctx)
+		message.Trace = tracing.EncodeParent(ctx)
 		holdTicks := int(traffic.GetHoldTime(ctx) / callMonitorInterval)
 		route.startCall(&call{ctx: ctx, message: message, callback: callback, ageTicks: -holdTicks})
 	}
 }
 
 func (r *router) handleShardRequest(from shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
+	id, span := shard.ID(message.Tag>>32), tracing.StartRemoteSpan("leader.request", message.Trace)
+	if span != nil {
+		span.SetAttribute("korvel.shard", id.String())
+		reply = tracing.EndBeforeCallback(span, reply)
+	}
 	request := r.buildRequest(from, shard.Method(message.Tag), message, reply)
 	if request.Deadline.HasPassed() {
 		request.Reply(nil, shard.ErrDeadlinePassed)
-	} else if !r.node.host.HandleRequest(shard.ID(message.Tag>>32), request) {
+	} else if !r.node.host.HandleRequest(id, request, span) {
 		reply(nil, encodeError(errNotDelivered))
 	}
 }

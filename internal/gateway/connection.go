@@ -98,7 +98,7 @@ func (c *connection) sendHello() {
 	hello.AcceptsFragments = true
 	hello.Challenge, hello.NodeId = c.challenge[:], uint64(c.gateway.router.NodeID())
 	c.outbox.sendField(fieldHello, wirefield.EncodeMessage(hello), nil)
-	if c.gateway.isIsolated.Load() {
+	if c.gateway.refusesClients.Load() {
 		c.outbox.sendField(fieldIsolation, nil, nil)
 	}
 }

@@ -49,6 +49,10 @@ type Config struct {
 	Limits     Limits
 	// IsIsolated, if set, reports whether the node is cut off from most of its peers.
 	IsIsolated func() bool
+	// GetLoadState, if set, reports whether clients should move because the node is slow.
+	GetLoadState func() traffic.LoadState
+	// ExchangePushLag is that of flowcontrol.Config.
+	ExchangePushLag func(time.Duration) time.Duration
 	// MaxPushDelay is the time for which a heavily loaded gateway batches the pushes to a connection.
 	MaxPushDelay time.Duration
 	// Retention, unless it is zero, bounds the age of cached records.
@@ -84,13 +88,13 @@ type Gateway struct {
 	// inactiveSessions holds the sessions of unenrolled keys, which anybody can create.
 	inactiveSessions *lru.Cache[*session, struct{}]
 
-	generation   atomic.Pointer[connectionGeneration]
-	isDraining   atomic.Bool
-	isIsolated   atomic.Bool
-	socketCount  atomic.Int64
-	inputBytes   atomic.Int64
-	sessionCount atomic.Int64
-	outputBytes  atomic.Int64
+	generation     atomic.Pointer[connectionGeneration]
+	isDraining     atomic.Bool
+	refusesClients atomic.Bool
+	socketCount    atomic.Int64
+	inputBytes     atomic.Int64
+	sessionCount   atomic.Int64
+	outputBytes    atomic.Int64
 }
 
 // Start returns a running Gateway.
@@ -101,7 +105,8 @@ func Start(config Config) *Gateway {
 	}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.flow = flowcontrol.NewController(flowcontrol.Config{
-		Layout: g.layout, MaxBytes: g.limits.MaxRequestBytes, CoreCount: max(1, config.CoreCount),
+		Layout: g.layout, MaxBytes: g.limits.MaxRequestBytes, CoreCount: max(1, config.CoreCount), Link: g.link,
+		CountPushes: func() (int64, int64) { return g.hub.CountPushes() }, ExchangePushLag: config.ExchangePushLag,
 	})
 	g.metrics, g.chunks, g.flusher = newMetrics(), newChunkCache(), newFlusher()
 	g.inactiveSessions, _ = lru.NewWithEvict(int(g.limits.MaxSessions/inactiveSessionDivisor)+1, g.displaceSession) // The size is positive.
@@ -122,7 +127,7 @@ func Start(config Config) *Gateway {
 		Sessions: g.visitActiveSessions, RetainUser: g.hub.RetainUser,
 	})
 	g.goroutines.Go(func() { g.directory.Run(g.ctx) })
-	g.goroutines.Go(func() { g.monitorIsolation(config.IsIsolated) })
+	g.goroutines.Go(func() { g.monitorNode(config) })
 	g.goroutines.Go(func() { g.flusher.run(g.ctx) })
 	g.goroutines.Go(func() { g.flow.Run(g.ctx) })
 	g.router.RegisterNodeHandler(servicepb.NodeMethodRequestRenewal, g.handleRenewalRequest)

@@ -1,39 +1,67 @@
 package gateway
 
 import (
+	"math"
 	"time"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 )
 
-const controlInterval = 100 * time.Millisecond
+const (
+	controlInterval = 100 * time.Millisecond
+	// minIsolationDuration exceeds the time to dial a live peer.
+	minIsolationDuration = 500 * time.Millisecond
+	// sheddingIntervalCount is the time in which a slow node tells all its clients to move, unless it recovers.
+	sheddingIntervalCount = int(4 * time.Second / controlInterval)
+)
 
-// minIsolationDuration exceeds the time to dial a live peer.
-const minIsolationDuration = 500 * time.Millisecond
-
-// monitorIsolation tells clients when the node is cut off from its peers, so that they move to another
-// node before their requests and leases time out. Slow shards are no reason: moving every client
-// would add to their load. See journal/reconnects.md.
-func (g *Gateway) monitorIsolation(checkIsolation func() bool) {
-	for duration := time.Duration(0); checkIsolation != nil && shard.SleepContext(g.ctx, controlInterval); {
-		if duration += controlInterval; !checkIsolation() {
-			duration = 0
+// monitorNode tells clients to move while the node is cut off from its peers, before their requests and
+// leases time out, or while it is much slower than its peers. Slow shards are no reason: moving every
+// client would add to their load. See journal/reconnects.md and journal/slow-nodes.md.
+func (g *Gateway) monitorNode(config Config) {
+	var isolationDuration time.Duration
+	var shedCount int // in each interval
+	for shard.SleepContext(g.ctx, controlInterval) {
+		state := traffic.LoadNormal
+		if config.GetLoadState != nil {
+			state = config.GetLoadState()
 		}
-		if isIsolated := duration >= minIsolationDuration; !g.isIsolated.Swap(isIsolated) && isIsolated {
+		isolationDuration += controlInterval
+		if config.IsIsolated == nil || !config.IsIsolated() {
+			isolationDuration = 0
+		}
+		g.refusesClients.Store(isolationDuration >= minIsolationDuration || state != traffic.LoadNormal)
+		switch {
+		case isolationDuration == minIsolationDuration:
 			g.metrics.isolations.Inc()
-			g.announceIsolation()
+			announceIsolation(g.listConnections(), math.MaxInt)
+		case state == traffic.LoadShedding:
+			connections := g.listConnections()
+			shedCount = max(shedCount, len(connections)/sheddingIntervalCount+1)
+			announceIsolation(connections, shedCount)
+		case state == traffic.LoadNormal:
+			shedCount = 0
 		}
 	}
 }
 
-func (g *Gateway) announceIsolation() {
+// listConnections returns those that have a session.
+func (g *Gateway) listConnections() map[*connection]bool {
 	connections := map[*connection]bool{}
 	for _, l := range g.leases {
 		for _, s := range l.listSessions() {
 			connections[s.connection] = true
 		}
 	}
+	return connections
+}
+
+func announceIsolation(connections map[*connection]bool, maxCount int) {
 	for c := range connections {
+		if maxCount--; maxCount < 0 {
+			return
+		}
 		c.outbox.sendField(fieldIsolation, nil, nil)
 	}
 }

@@ -71,7 +71,7 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "count_key_packages", destination: destinationOwnAccount},
 
 	{name: "send", flowKind: flowcontrol.Message, destination: destinationGroup, maxBytes: messageRequestBytes, outlivesSession: true},
-	{name: "commit", destination: destinationGroup, isChunked: true, maxBytes: largeRequestBytes},
+	{name: "commit", flowKind: flowcontrol.Commit, destination: destinationGroup, isChunked: true, maxBytes: largeRequestBytes},
 	{name: "create_group", destination: destinationGroup},
 	{name: "propose_update", destination: destinationGroup, isChunked: true},
 	{name: "fetch", destination: destinationGroup, isChunked: true, flowKind: flowcontrol.Read},

@@ -6,6 +6,7 @@ import (
 	"korvel.example/korvel/internal/gateway/flowcontrol"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/tracing"
 	"korvel.example/korvel/internal/traffic"
 	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -13,6 +14,9 @@ import (
 
 // maxUnmeteredResponseBytes lets acknowledgements and refusals pass a full link.
 const maxUnmeteredResponseBytes = 512
+
+// maxUnmeteredSyncBytes covers the memberships of a reporter in 3,000 groups.
+const maxUnmeteredSyncBytes = 256 << 10
 
 var errDeviceInactive = korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "the session's device is not an active device of its user: enrol or link it, then authenticate again")
 
@@ -25,6 +29,7 @@ type forwardedCall struct {
 	shardID shard.ID
 	ticket  flowcontrol.Ticket
 	class   traffic.Class
+	span    *tracing.Span
 	encoded []byte
 	finish  func(responseBytes int)
 	// isServed means that the shard replied with something other than an error.
@@ -65,13 +70,19 @@ func (s *session) forwardRequest(r request, finish func(responseBytes int)) *kor
 	}
 	// Copying the request releases its frame. The caller is appended once it is authenticated.
 	call.encoded = wirefield.AppendMessage(make([]byte, 0, len(r.encoded)+len(s.user)+64), fieldDeviceRequest, r.encoded, nil)
+	call.span = startRequestTrace(r, call.class)
 	call.ticket.Submit(call)
 	return nil
 }
 
+var fieldCommitInvited = wirefield.FindNumber(&korvelv1.CommitRequest{}, "invited")
+
 // selectFlowKind limits the priority of a session without a pending revocation to a few small requests.
+// An invited commit may carry another user's refresh.
 func (s *session) selectFlowKind(r request) flowcontrol.Kind {
-	isFirstStep := r.kind.hasPriority && len(r.encoded) <= mediumRequestBytes && s.usage.IsWithinFairShare(flowcontrol.Revocation)
+	isInvited := r.kind.name == "commit" && findEncodedField(r.body, fieldCommitInvited).varint != 0
+	isFirstStep := (r.kind.hasPriority || isInvited) &&
+		len(r.encoded) <= mediumRequestBytes && s.usage.IsWithinFairShare(flowcontrol.Revocation)
 	isRefreshStep := r.kind.flowKind != flowcontrol.Message && r.kind.flowKind != flowcontrol.LongPoll && s.IsRefreshing()
 	if isFirstStep || isRefreshStep {
 		return flowcontrol.Revocation
@@ -81,6 +92,7 @@ func (s *session) selectFlowKind(r request) flowcontrol.Kind {
 
 // StartRequest implements flowcontrol.Handler. It sends c once its session is servable.
 func (c *forwardedCall) StartRequest() {
+	c.span.AddEvent("window entered")
 	if s := c.session; s.isOpen.Load() && s.IsServable(readClock()) {
 		c.start(nil)
 	} else {
@@ -127,7 +139,8 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 	c.encoded = nil
 	// The gateway's context keeps the ticket until the shard answers, even if the client disconnects.
 	g := s.connection.gateway
-	ctx := traffic.WithDeadline(traffic.WithClass(g.ctx, c.class), c.ticket.GetDeadline())
+	c.span.AddEvent("forwarded")
+	ctx := traffic.WithDeadline(traffic.WithClass(c.span.AddToContext(g.ctx), c.class), c.ticket.GetDeadline())
 	if c.kind.isChunked {
 		g.callChunked(ctx, c.shardID, servicepb.MethodChunkedRequest, payload, c.receiveReply)
 	} else {
@@ -138,7 +151,9 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 // receiveReply holds the ticket while a large response waits for the node's link, so that a full link
 // slows the reads that fill it.
 func (c *forwardedCall) receiveReply(response []byte, err error) {
-	isGranted := c.class == traffic.Revocation || len(response) <= maxUnmeteredResponseBytes
+	c.span.AddEvent("reply received")
+	isGranted := len(response) <= maxUnmeteredResponseBytes ||
+		c.class == traffic.Revocation && (len(response) <= maxUnmeteredSyncBytes || c.session.IsRefreshing())
 	if !isGranted {
 		link := c.session.connection.gateway.link
 		isGranted = link.RequestWrite(traffic.QueueResponse, len(response), func() { c.handleReply(response, err) })
@@ -196,6 +211,7 @@ func (c *forwardedCall) respond(response []byte) {
 	connection.gateway.metrics.requestDurations[c.kind].Observe(c.ticket.GetAge().Seconds())
 	connection.outbox.sendResponse(c.id, response)
 	c.ticket.Release(c.isServed)
+	c.span.End(!c.isServed)
 	if c.finish != nil {
 		c.finish(len(response))
 	}

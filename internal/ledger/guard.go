@@ -11,6 +11,7 @@ import (
 	"korvel.example/korvel/internal/ledger/ledgerpb"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/tracing"
 	"korvel.example/korvel/internal/traffic"
 )
 
@@ -116,7 +117,7 @@ func (g *guard) HandleRequest(request shard.Request) {
 		// A read of the status waits for the comparison with the copies, like the service's requests.
 		Control.ServeInGoroutine(request, g.executeCommand)
 	case ctx != nil:
-		request.Context = ctx
+		request.Context = tracing.CopySpan(ctx, request.Context)
 		g.Service.HandleRequest(request)
 	case request.Context.Err() != nil:
 		request.Reply(nil, shard.ErrNotLeader)

@@ -41,6 +41,7 @@ type Config struct {
 	Service ServiceConfig  `toml:"service,omitempty"`
 	Limits  gateway.Limits `toml:"limits,omitempty"`
 	Storage StorageConfig  `toml:"storage,omitempty"`
+	Tracing TracingConfig  `toml:"tracing,omitempty"`
 	Cluster ClusterConfig  `toml:"cluster"`
 }
 

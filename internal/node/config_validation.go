@@ -53,6 +53,7 @@ func (c *Config) Validate() error {
 	if c.Service.WakeWebhookURL != "" && !isHTTPURL(c.Service.WakeWebhookURL) {
 		problems = append(problems, errors.New("service.wake_webhook_url is not an http or https URL")) // It may hold a secret.
 	}
+	problems = append(problems, c.Tracing.findProblems()...)
 	if len(problems) > 0 {
 		return errors.Join(problems...)
 	}

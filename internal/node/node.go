@@ -17,6 +17,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
@@ -71,6 +72,11 @@ func Run(ctx context.Context, config *Config) (err error) {
 	if n.signIn, err = signin.NewVerifier(config.SignIn.buildVerifierConfig()); err != nil {
 		return err
 	}
+	stopTracing, err := n.startTracing()
+	if err != nil {
+		return err
+	}
+	defer stopTracing()
 	listener, err := net.Listen("tcp", n.config.Listen.Client)
 	if err != nil {
 		return fmt.Errorf("listen.client: %w", err)
@@ -225,14 +231,16 @@ func (n *node) buildFactories(accounts accountservice.Config, groups groupservic
 
 func (n *node) startServers(listener net.Listener) error {
 	n.gateway = gateway.Start(gateway.Config{
-		Router: n.member.Router(), Link: n.member.GetLink(), Pacer: n.member.Pacer(), IsIsolated: n.member.IsIsolated,
+		Router: n.member.Router(), Link: n.member.GetLink(), Pacer: n.member.Pacer(),
+		IsIsolated: n.member.IsIsolated, GetLoadState: n.member.GetLoadState, ExchangePushLag: n.member.ExchangePushLag,
 		BuildHello: n.secrets.buildHello, Limits: n.config.Limits, CoreCount: runtime.GOMAXPROCS(0),
 		Zone: n.member.GetZone(), ClientAddress: n.config.getClientAddress(),
 		MaxPushDelay: cmp.Or(n.config.Service.MaxPushDelay.Duration, defaultMaxPushDelay), Retention: n.config.Service.Retention.Duration,
 	})
 	n.server = gateway.NewServer(n.gateway, listener, n.secrets.newClientTLSConfig())
 	healthpb.RegisterHealthServer(n.server.GRPC, healthServer{node: n})
-	adminServer := admin.NewServer(admin.Config{Router: n.member.Router(), SignIn: n.signIn, GetClusterStatus: n.member.GetStatus})
+	adminServer := admin.NewServer(admin.Config{Router: n.member.Router(), SignIn: n.signIn, GetClusterStatus: n.member.GetStatus,
+		Metrics: prometheus.Gatherers{n.buildRegistry()}})
 	korvelgrpc.RegisterAdminServer(n.server.GRPC, adminServer)
 	reflection.Register(n.server.GRPC)
 	go n.server.Serve()

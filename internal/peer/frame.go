@@ -24,14 +24,14 @@ const (
 )
 
 // frame is encoded in little-endian order as: payload length (4 bytes), type
-// (1), method (2), tag (8), call ID (8), deadline (8), payload.
+// (1), method (2), tag (8), call ID (8), deadline (8), trace length (1), trace, payload.
 type frame struct {
 	Message
 	frameType frameType
 	callID    uint64
 }
 
-const frameHeaderBytes = 31
+const frameHeaderBytes = 32
 
 func newSizeError(size int) error {
 	return fmt.Errorf("payload of %d bytes exceeds the limit of %d", size, MaxPayloadBytes)
@@ -43,7 +43,8 @@ func appendFrameHeader(buffer []byte, f frame) []byte {
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.Method))
 	buffer = binary.LittleEndian.AppendUint64(buffer, f.Tag)
 	buffer = binary.LittleEndian.AppendUint64(buffer, f.callID)
-	return binary.LittleEndian.AppendUint64(buffer, uint64(f.Deadline))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(f.Deadline))
+	return append(append(buffer, byte(len(f.Trace))), f.Trace...)
 }
 
 func readFrame(reader *bufio.Reader) (frame, error) {
@@ -57,8 +58,11 @@ func readFrame(reader *bufio.Reader) (frame, error) {
 	}
 	f := frame{frameType: frameType(header[4]), callID: binary.LittleEndian.Uint64(header[15:])}
 	f.Method, f.Tag = Method(binary.LittleEndian.Uint16(header[5:])), binary.LittleEndian.Uint64(header[7:])
-	f.Deadline, f.Payload = traffic.Deadline(binary.LittleEndian.Uint64(header[23:])), make([]byte, size)
+	f.Deadline = traffic.Deadline(binary.LittleEndian.Uint64(header[23:]))
+	traceSize := uint32(header[31])
+	body := make([]byte, traceSize+size)
+	f.Trace, f.Payload = body[:traceSize], body[traceSize:]
 	_, _ = reader.Discard(frameHeaderBytes) // cannot fail after Peek
-	_, err = io.ReadFull(reader, f.Payload)
+	_, err = io.ReadFull(reader, body)
 	return f, err
 }

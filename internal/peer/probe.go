@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,11 +18,17 @@ const (
 	// maxReferencePeers is the number of peers over which the probes of the node's own link are spread,
 	// so that one slow or silent peer does not look like a full link.
 	maxReferencePeers = 4
+	// pushLagDivisor discounts the lag of pushes, which any large fan-out causes.
+	pushLagDivisor = 16
 )
 
 type probeReply struct {
 	// Time is the peer's traffic.ReadClock.
 	Time time.Duration
+	// QueueDelay is the latest result of its ExchangeQueueDelays.
+	QueueDelay time.Duration
+	// PushLag is the latest argument of its ExchangePushLag.
+	PushLag time.Duration
 }
 
 // path is the way to one peer. Its link protects the bottleneck in front of that peer.
@@ -33,6 +40,7 @@ type path struct {
 
 	mutex     sync.Mutex
 	estimator traffic.DelayEstimator
+	lastReply probeReply
 }
 
 func newPath(t *Transport, node NodeID) *path {
@@ -66,11 +74,13 @@ func (p *path) sendProbe(link *traffic.Link, probe traffic.Probe) {
 func (p *path) recordReply(probe traffic.Probe, reply probeReply) (delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.lastReply = reply
 	return p.estimator.EstimateDelay(probe.SendTime, reply.Time, traffic.ReadClock())
 }
 
 func (t *Transport) handleProbe(_ NodeID, _ Message, reply ReplyFunc) {
-	reply(binary.Append(nil, binary.LittleEndian, probeReply{Time: traffic.ReadClock()}))
+	state := probeReply{traffic.ReadClock(), time.Duration(t.queueDelay.Load()), time.Duration(t.pushLag.Load())}
+	reply(binary.Append(nil, binary.LittleEndian, state))
 }
 
 // GetLink returns the Link of everything that this node sends, to peers and to devices.
@@ -104,4 +114,41 @@ func (t *Transport) selectReferences(connections []*connection) {
 		}
 	}
 	t.references.Store(&references)
+}
+
+// ExchangeQueueDelays returns the delay of the node's longest queue, which it also reports to its peers,
+// and those that its reference peers have reported. Probes cover the link and the processors.
+func (t *Transport) ExchangeQueueDelays(diskDelay time.Duration) (delay time.Duration, peerDelays []time.Duration) {
+	var probeDelays []time.Duration
+	for _, p := range *t.references.Load() {
+		p.mutex.Lock()
+		probeDelays, peerDelays = append(probeDelays, p.estimator.GetRoundTripDelay()), append(peerDelays, p.lastReply.QueueDelay)
+		p.mutex.Unlock()
+	}
+	waits := t.link.GetStatistics().WaitDurations
+	delay = max(diskDelay, waits[traffic.QueuePeer], time.Duration(t.pushLag.Load())/pushLagDivisor)
+	if len(probeDelays) > 0 {
+		delay = max(delay, slices.Min(probeDelays))
+	}
+	t.queueDelay.Store(int64(delay))
+	return delay, peerDelays
+}
+
+// ExchangePushLag reports to the peers how long the node's link needs for its queued pushes. It returns the
+// median of that time over the node and its reference peers.
+func (t *Transport) ExchangePushLag(lag time.Duration) time.Duration {
+	t.pushLag.Store(int64(lag))
+	lags := []time.Duration{lag}
+	for _, p := range *t.references.Load() {
+		p.mutex.Lock()
+		lags = append(lags, p.lastReply.PushLag)
+		p.mutex.Unlock()
+	}
+	// A negative lag is that of a node without devices.
+	lags = slices.DeleteFunc(lags, func(lag time.Duration) bool { return lag < 0 })
+	if len(lags) == 0 {
+		return 0
+	}
+	slices.Sort(lags)
+	return lags[(len(lags)-1)/2]
 }

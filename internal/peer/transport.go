@@ -59,6 +59,8 @@ type Message struct {
 	Payload []byte
 	// Deadline is converted to the receiver's clock.
 	Deadline traffic.Deadline
+	// Trace is an opaque value of at most 255 bytes.
+	Trace []byte
 	// Lane is set for the handler.
 	Lane Lane
 }
@@ -101,6 +103,8 @@ type Transport struct {
 	sentBytes  atomic.Uint64
 	pacer      pacing.Pacer
 	link       *traffic.Link
+	// queueDelay and pushLag are the durations in a probeReply.
+	queueDelay, pushLag atomic.Int64
 	// references are the peers that answer the probes of link.
 	references atomic.Pointer[[]*path]
 

@@ -121,7 +121,8 @@ const FirstNodeMethod Method = 100
 // Request is one call or one-way message.
 type Request struct {
 	// Context is the leader context for a shard request, and the node's
-	// lifetime for a node request.
+	// lifetime for a node request. It may carry a trace, so compare
+	// terms by the Done channel.
 	Context context.Context
 	From    NodeID
 	Method  Method

@@ -7,7 +7,9 @@ import (
 
 const (
 	// probesPerWindow is the number of probes in flight on a full link.
-	probesPerWindow = 4
+	probesPerWindow      = 8
+	writesPerWindow      = 4
+	minProbeSpacingBytes = 6 << 10
 	// While writes wait and nothing is acknowledged, a probe is repeated after a delay that doubles
 	// between these bounds.
 	minProbeRetryDelay, maxProbeRetryDelay = 5 * time.Millisecond, 200 * time.Millisecond
@@ -44,8 +46,8 @@ func (q Queue) String() string {
 // The policies of the two bottlenecks between nodes. The delay to one peer includes that of the node's
 // own link, so its target is higher: otherwise pushes to devices would displace the traffic to peers.
 var (
-	NodeLinkPolicy = WindowPolicy{5 * time.Millisecond, 32 << 10, 1 << 20, 64 << 20}
-	PeerLinkPolicy = WindowPolicy{20 * time.Millisecond, 32 << 10, 1 << 20, 64 << 20}
+	NodeLinkPolicy = WindowPolicy{5 * time.Millisecond, 16 << 10, 1 << 20, 64 << 20, 10 * time.Millisecond}
+	PeerLinkPolicy = WindowPolicy{20 * time.Millisecond, 16 << 10, 1 << 20, 64 << 20, 10 * time.Millisecond}
 )
 
 // Probe marks a position in the bytes that a Link has granted.
@@ -131,7 +133,7 @@ func (l *Link) CorrectWrite(queue Queue, extraBytes int) {
 func (l *Link) GetWriteSize() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return int(l.window.GetSize() / probesPerWindow)
+	return int(l.window.GetSize() / writesPerWindow)
 }
 
 // AcknowledgeProbe records that probe has passed the bottleneck, after waiting there for delay.
@@ -166,7 +168,7 @@ func (l *Link) DiscardProbe(probe Probe) {
 func (l *Link) hasSpace() bool { return l.grantedOffset-l.acknowledgedOffset < l.window.GetSize() }
 
 func (l *Link) isProbeDue() bool {
-	return l.grantedOffset-l.probedOffset >= l.window.GetSize()/probesPerWindow
+	return l.grantedOffset-l.probedOffset >= max(l.window.GetSize()/probesPerWindow, minProbeSpacingBytes)
 }
 
 func (l *Link) takeNextWrite() (grant func()) {
@@ -228,6 +230,9 @@ type LinkStatistics struct {
 
 // GetStatistics returns the current state.
 func (l *Link) GetStatistics() LinkStatistics {
+	if l == nil {
+		return LinkStatistics{}
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	statistics := LinkStatistics{WindowBytes: l.window.GetSize()}

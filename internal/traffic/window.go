@@ -1,19 +1,25 @@
 package traffic
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
 
 const (
 	// A queue is standing if every sample of an interval shows it. An interval has at least this
-	// duration and number of samples, so neither a burst nor one late thread is taken for congestion.
+	// duration, a round trip and this number of samples,
+	// so neither a burst nor one late thread is taken for congestion.
 	minIntervalDuration = 50 * time.Millisecond
 	minIntervalSamples  = 4
 	// A window doubles in each round trip only after this many intervals without a standing queue.
 	slowStartIntervalCount = 16
+	// The target is at least this part of a long round trip, over which a window reacts slowly.
+	roundTripTargetDivisor = 4
 	// baseDelayDivisor is the inverse of the part of a foreign delay that one interval adds to the base.
 	baseDelayDivisor = 8
+	// slowBaseDelayStep, in each interval, follows a route that has become longer.
+	slowBaseDelayStep = 50 * time.Microsecond
 )
 
 // WindowPolicy configures a Window. The sizes are in the unit of Sample.InFlight.
@@ -21,6 +27,9 @@ type WindowPolicy struct {
 	// TargetDelay is the standing queue that the window permits.
 	TargetDelay                   time.Duration
 	MinSize, InitialSize, MaxSize int64
+	// MaxForeignDelay, unless it is zero, is the base delay beyond which the base rises only slowly. A full
+	// network queue drops packets instead of growing, so a base as long as that queue would hide it.
+	MaxForeignDelay time.Duration
 }
 
 // Sample is the measurement of one probe or request.
@@ -51,7 +60,8 @@ type Window struct {
 }
 
 type windowInterval struct {
-	startTime                 time.Duration
+	hasShortQueue             bool
+	endTime                   time.Duration
 	sampleCount               int
 	minDelay                  time.Duration
 	maxInFlight, maxIdealSize int64
@@ -59,7 +69,7 @@ type windowInterval struct {
 
 // NewWindow returns a Window of policy.InitialSize.
 func NewWindow(policy WindowPolicy) Window {
-	return Window{policy: policy, size: policy.InitialSize, baseDelay: math.MaxInt64}
+	return Window{policy: policy, size: policy.InitialSize, baseDelay: cmp.Or(policy.MaxForeignDelay, math.MaxInt64)}
 }
 
 // GetSize returns the limit of what may be in flight.
@@ -71,8 +81,9 @@ func (w *Window) AddSample(sample Sample) {
 	if sample.SendTime < w.decreaseTime {
 		return
 	}
-	target, delay := w.policy.TargetDelay, sample.Delay-w.baseDelay
+	delay := sample.Delay - w.baseDelay
 	roundTrip := max(sample.ReplyTime-sample.SendTime, delay, time.Microsecond)
+	target := max(w.policy.TargetDelay, (roundTrip-delay)/roundTripTargetDivisor)
 	gain := min(2, float64(roundTrip-delay+target)/float64(roundTrip))
 	if delay < target/4 && w.cautiousIntervalCount == 0 {
 		gain = 2
@@ -83,23 +94,25 @@ func (w *Window) AddSample(sample Sample) {
 	}
 	interval := &w.interval
 	if interval.sampleCount == 0 {
-		*interval = windowInterval{startTime: sample.ReplyTime, minDelay: delay}
+		*interval = windowInterval{endTime: sample.ReplyTime + max(minIntervalDuration, roundTrip-delay), minDelay: delay}
 	}
 	interval.sampleCount++
+	interval.hasShortQueue = interval.hasShortQueue || delay <= target
 	interval.minDelay = min(interval.minDelay, delay)
 	interval.maxInFlight = max(interval.maxInFlight, sample.InFlight)
 	interval.maxIdealSize = max(interval.maxIdealSize, idealSize)
-	if interval.sampleCount >= minIntervalSamples && sample.ReplyTime-interval.startTime >= minIntervalDuration {
+	if interval.sampleCount >= minIntervalSamples && sample.ReplyTime >= interval.endTime {
 		w.finishInterval(sample.ReplyTime)
 	}
 }
 
 func (w *Window) finishInterval(now time.Duration) {
 	switch interval := w.interval; {
-	case interval.minDelay <= w.policy.TargetDelay:
+	case interval.hasShortQueue:
 		w.cautiousIntervalCount = max(0, w.cautiousIntervalCount-1)
 	case w.size == w.policy.MinSize:
-		w.baseDelay += interval.minDelay / baseDelayDivisor
+		limit := max(cmp.Or(w.policy.MaxForeignDelay, math.MaxInt64), w.baseDelay+slowBaseDelayStep)
+		w.baseDelay = min(w.baseDelay+interval.minDelay/baseDelayDivisor, limit)
 	default:
 		size := min(w.size, max(interval.maxIdealSize, min(w.size, interval.maxInFlight)/2))
 		// Larger windows give up a larger part, so those that share a bottleneck converge.

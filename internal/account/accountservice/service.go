@@ -110,7 +110,7 @@ func (s *service) getLeader(ctx context.Context) *leader {
 	if ctx == nil || ctx.Err() != nil {
 		return nil
 	}
-	if s.leader == nil || s.leader.ctx != ctx {
+	if s.leader == nil || s.leader.ctx.Done() != ctx.Done() {
 		s.leader = &leader{ctx, newLeaseTable(s), newPublisher(s), newReconciler(s)}
 	}
 	return s.leader

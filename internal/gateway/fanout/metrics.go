@@ -1,12 +1,17 @@
 package fanout
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
 
 const metricPrefix = "korvel_gateway_"
 
 type metrics struct {
-	deliveries, notifications, deferredPushes, heldCommits prometheus.Counter
-	membershipQueries, recordReads, streamResets           prometheus.Counter
+	queuedCount, writtenCount                    atomic.Int64
+	notifications, deferredPushes, heldCommits   prometheus.Counter
+	membershipQueries, recordReads, streamResets prometheus.Counter
 }
 
 func newMetrics() *metrics {
@@ -14,7 +19,6 @@ func newMetrics() *metrics {
 		return prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
 	return &metrics{
-		deliveries:        newCounter("deliveries_total", "Records pushed, counted for each session."),
 		notifications:     newCounter("notifications_total", "Heads pushed instead of records, which devices then fetch."),
 		deferredPushes:    newCounter("deferred_pushes_total", "Pushes that moved to the backlog of their connection."),
 		heldCommits:       newCounter("held_commits_total", "Commits of quiet groups that were not pushed at once."),
@@ -31,8 +35,10 @@ func (h *Hub) ListCollectors() []prometheus.Collector {
 		return prometheus.NewGaugeFunc(options, func() float64 { return float64(getValue()) })
 	}
 	m := h.metrics
+	deliveries := prometheus.CounterOpts{Name: metricPrefix + "deliveries_total", Help: "Records pushed, counted for each session."}
 	return []prometheus.Collector{
-		m.deliveries, m.notifications, m.deferredPushes, m.heldCommits, m.membershipQueries, m.recordReads, m.streamResets,
+		prometheus.NewCounterFunc(deliveries, func() float64 { return float64(m.writtenCount.Load()) }),
+		m.notifications, m.deferredPushes, m.heldCommits, m.membershipQueries, m.recordReads, m.streamResets,
 		newGauge("memberships", "Memberships in the index.", h.countMemberships),
 		newGauge("record_cache_bytes", "Size of the record cache.", h.cache.countBytes),
 	}
@@ -42,4 +48,9 @@ func (h *Hub) countMemberships() int {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.index.membershipCount
+}
+
+// CountPushes returns the totals of the records that were queued, and that were written, for a session.
+func (h *Hub) CountPushes() (queuedCount, writtenCount int64) {
+	return h.metrics.queuedCount.Load(), h.metrics.writtenCount.Load()
 }

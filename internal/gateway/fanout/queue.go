@@ -95,6 +95,7 @@ func (q *Queue) pushUpdates(subscribers []*Subscriber, updates []*update, now ti
 		return
 	}
 	q.deferExcessPushes(now)
+	q.hub.metrics.queuedCount.Add(int64(len(updates) * len(subscribers)))
 	for _, added := range updates {
 		q.liveBytes += len(added.encoded)
 		for _, s := range subscribers {
@@ -231,7 +232,8 @@ func (q *Queue) appendLiveUpdate(pushes []livePush, now time.Duration) {
 func (q *Queue) appendUpdate(pushed *update, recipientCount int) {
 	if recipientCount > 0 {
 		q.connection.AppendPush(fieldGroupUpdates, pushed.encoded, q.sessionIDs)
-		q.hub.metrics.deliveries.Add(float64(recipientCount))
+		q.hub.metrics.writtenCount.Add(int64(recipientCount))
+		pushed.span.End(false)
 		q.drainedBytes += len(pushed.encoded) + len(q.sessionIDs)
 		q.sessionIDs = q.sessionIDs[:0]
 	}

@@ -61,6 +61,7 @@ func (h *Hub) routeRecord(g *group, event *servicepb.StreamEvent, index int, now
 	if index < len(event.Records) {
 		next = newRecordUpdate(g.id, g.head+1, event.Records[index])
 		next.isMessage, next.refreshedUsers = event.IsMessage, event.RefreshedUsers
+		next.span = startPushSpan(event.Records[index])
 		h.cache.addUpdate(next, now)
 	}
 	if h.shouldHoldCommit(g, event, now) {

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"korvel.example/korvel/internal/tracing"
 	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -28,6 +29,8 @@ type update struct {
 	refreshedUsers []string
 	// encoded is nil if the gateway lacks the records.
 	encoded []byte
+	// span lasts from the arrival of a sampled record until its first push is written.
+	span *tracing.Span
 }
 
 // newRecordUpdate returns the update of the encoded record at sequence.
@@ -44,4 +47,13 @@ func appendNotification(output []byte, id GroupID, head uint64) []byte {
 
 func appendSessionID(sessionIDs []byte, s *Subscriber) []byte {
 	return wirefield.AppendVarint(sessionIDs, fieldGroupSessionIDs, uint64(s.SessionID))
+}
+
+func startPushSpan(encodedRecord []byte) *tracing.Span {
+	if !tracing.IsEnabled() {
+		return nil
+	}
+	var record korvelv1.Record
+	_ = record.UnmarshalVT(encodedRecord) // A record without a body is not sampled.
+	return tracing.StartRecordSpan("gateway.push", record.Body)
 }

@@ -19,11 +19,18 @@ type Config struct {
 	// MaxBytes is the size of the largest memory pools.
 	MaxBytes  int64
 	CoreCount int
+	// Link is the node's. If it is not nil, the two functions are required.
+	Link *traffic.Link
+	// CountPushes returns the gateway's totals of the pushes that it has queued, and that it has written.
+	CountPushes func() (queuedCount, writtenCount int64)
+	// ExchangePushLag converts the node's push lag to that of the cluster.
+	ExchangePushLag func(time.Duration) time.Duration
 }
 
 // Controller admits the requests of one gateway. It is safe for concurrent use.
 type Controller struct {
 	maxBytes int64
+	pushLag  pushLagMeter
 	seed     maphash.Seed
 	node     Usage
 	groups   [groupBucketCount]atomic.Int64
@@ -41,6 +48,7 @@ func (u *Usage) IsWithinFairShare(kind Kind) bool {
 // NewController returns a Controller whose waiting requests expire while Run runs.
 func NewController(config Config) *Controller {
 	c := &Controller{maxBytes: config.MaxBytes, seed: maphash.MakeSeed(), windows: map[shard.ID]*[windowKindCount]window{}}
+	c.pushLag.Config = config
 	for _, id := range config.Layout.ListShards(shard.KindAccount, shard.KindGroup) {
 		c.windows[id] = new([windowKindCount]window)
 		for kind := range windowKindCount {
@@ -59,12 +67,15 @@ func buildWindowPolicy(p policy, config Config) traffic.WindowPolicy {
 	}
 }
 
-// Run expires waiting requests until ctx ends.
+// Run pauses, resumes and expires waiting requests until ctx ends.
 func (c *Controller) Run(ctx context.Context) {
-	for shard.SleepContext(ctx, expiryInterval) {
-		now := traffic.ReadClock()
+	for shard.SleepContext(ctx, controlInterval) {
+		now, isBehind := traffic.ReadClock(), c.pushLag.measureClusterLag() > maxPushLag
 		for _, windows := range c.windows {
 			for kind := range windows {
+				if policies[kind].causesPushes {
+					windows[kind].setPaused(isBehind, now)
+				}
 				for _, ticket := range windows[kind].takeExpiredTickets(now) {
 					ticket.handler.ExpireRequest()
 				}

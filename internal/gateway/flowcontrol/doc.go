@@ -13,6 +13,7 @@
 //     of the requests, so it covers the leader's processors, disk and followers.
 //   - Ordinary bytes wait for the node's traffic.Link, to peers and to devices alike. Its window follows
 //     the delay of probes.
+//   - New messages and commits also wait while most nodes are seconds behind with their pushes.
 //
 // Both kinds of window are a traffic.Window. There is no other control loop in the request path.
 //

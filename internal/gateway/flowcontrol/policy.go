@@ -11,8 +11,10 @@ type Kind uint8
 
 // The kinds. Those that have windows come first.
 const (
-	// Write is a commit, or any other request that has no kind of its own.
+	// Write is any request that has no kind of its own.
 	Write Kind = iota
+	// Commit is a commit to a group.
+	Commit
 	// Message is an application message.
 	Message
 	// Read is a small request for a response of any size.
@@ -54,17 +56,22 @@ type policy struct {
 	// minCountPerCore is the sum of the minimum sizes of the windows of all group shards, in small requests.
 	// Fewer would not shorten a queue for the processors, and would starve a shard with a slow replica.
 	minCountPerCore int64
+	// causesPushes makes a request wait while the cluster is more than maxPushLag behind with its pushes.
+	causesPushes bool
 }
 
+const second, millisecond = time.Second, time.Millisecond
+
 var policies = [kindCount]policy{
-	Revocation:     {traffic.Revocation, revocationPool, 1, 4, 30 * time.Second, 0, 0},
-	Authentication: {traffic.Revocation, authenticationPool, 4, 8, 30 * time.Second, 0, 0},
-	Subscription:   {traffic.Interactive, subscriptionPool, 1, 8, 30 * time.Second, 0, 0},
-	LongPoll:       {traffic.Interactive, longPollPool, 4, 8, 30 * time.Second, 0, 0},
-	Message:        {traffic.Interactive, ordinaryPool, 1, 8, 30 * time.Second, 50 * time.Millisecond, 512},
-	Read:           {traffic.Interactive, ordinaryPool, 1, 8, 30 * time.Second, 50 * time.Millisecond, 0},
+	Revocation:     {traffic.Revocation, revocationPool, 1, 4, 30 * second, 0, 0, false},
+	Authentication: {traffic.Revocation, authenticationPool, 4, 8, 30 * second, 0, 0, false},
+	Subscription:   {traffic.Interactive, subscriptionPool, 1, 8, 30 * second, 0, 0, false},
+	LongPoll:       {traffic.Interactive, longPollPool, 4, 8, 30 * second, 0, 0, false},
+	Message:        {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 25 * millisecond, 64, true},
+	Read:           {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 25 * millisecond, 0, false},
+	Write:          {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 50 * millisecond, 0, false},
 	// A commit that has waited for long has probably lost its epoch.
-	Write: {traffic.Interactive, ordinaryPool, 1, 8, 10 * time.Second, 100 * time.Millisecond, 0},
+	Commit: {traffic.Interactive, ordinaryPool, 1, 8, 10 * second, 50 * millisecond, 0, true},
 }
 
 // The policy that all kinds share.
@@ -82,8 +89,9 @@ const (
 	// A session or group that has fairShareBytes in flight waits fairSharePenalty longer than others.
 	fairShareBytes   = 8 * RequestOverheadBytes
 	fairSharePenalty = 500 * time.Millisecond
-	// expiryInterval is the resolution of the deadlines of waiting requests.
-	expiryInterval = 100 * time.Millisecond
+	maxPushLag       = 2 * time.Second
+	// controlInterval is the resolution of the push lag and of the deadlines of waiting requests.
+	controlInterval = 100 * time.Millisecond
 )
 
 // GetClass returns the class in which a request of kind k travels.

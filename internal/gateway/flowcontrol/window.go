@@ -17,8 +17,8 @@ type window struct {
 	limit    traffic.Window
 	inFlight int64
 	// queues[1] holds the requests of sessions and groups above their fair share.
-	queues        [2][]*Ticket
-	isDispatching bool
+	queues                  [2][]*Ticket
+	isDispatching, isPaused bool
 	// servedTime is when the shard last served a request.
 	servedTime time.Duration
 }
@@ -28,7 +28,7 @@ func (w *window) enterOrEnqueue(t *Ticket) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch {
-	case w.inFlight < w.limit.GetSize() && !w.isDispatching:
+	case w.inFlight < w.limit.GetSize() && !w.isDispatching && !w.isPaused:
 		w.startTicket(t, t.arrivalTime)
 		return true
 	case t.exceedsFairShare():
@@ -55,6 +55,20 @@ func (w *window) finishTicket(t *Ticket, isServed bool) {
 		w.limit.AddSample(traffic.Sample{SendTime: t.startTime, ReplyTime: now, Delay: now - t.startTime, InFlight: t.inFlight})
 	}
 	w.inFlight -= t.windowCost
+	w.startDispatcher()
+}
+
+func (w *window) setPaused(isPaused bool, now time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if isPaused {
+		w.servedTime = now // the shard has not stalled
+	}
+	w.isPaused = isPaused
+	w.startDispatcher()
+}
+
+func (w *window) startDispatcher() {
 	if !w.isDispatching && w.canDispatch() {
 		w.isDispatching = true
 		go w.dispatchTickets() // the caller may be a shard's apply loop
@@ -62,7 +76,7 @@ func (w *window) finishTicket(t *Ticket, isServed bool) {
 }
 
 func (w *window) canDispatch() bool {
-	return w.inFlight < w.limit.GetSize() && len(w.queues[0])+len(w.queues[1]) > 0
+	return !w.isPaused && w.inFlight < w.limit.GetSize() && len(w.queues[0])+len(w.queues[1]) > 0
 }
 
 func (w *window) dispatchTickets() {

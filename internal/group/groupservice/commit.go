@@ -197,7 +197,7 @@ func (c *handshakeCall) validateInEpoch(validate func(*group.Epoch) error) error
 	if c.isUrgent() {
 		workers = c.refreshWorkers
 	}
-	return workers.runTask(func() error {
+	return workers.runTaskBefore(c.deadline, func() error {
 		if cached := c.epochs.getNewestEpoch(c.id); cached != nil && cached.Public.Epoch() > c.epoch {
 			return group.ErrConflict
 		}

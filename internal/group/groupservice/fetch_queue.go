@@ -29,9 +29,9 @@ type fetchQueue struct {
 
 type queuedFetch struct {
 	*call
-	request  *korvelv1.FetchRequest
-	reply    replyFunc
-	deadline time.Time
+	request       *korvelv1.FetchRequest
+	reply         replyFunc
+	queueDeadline time.Time
 }
 
 func newFetchQueue() *fetchQueue {
@@ -78,7 +78,7 @@ func (q *fetchQueue) runWorker() {
 }
 
 func (f *queuedFetch) buildResponse() (*korvelv1.Response, error) {
-	if time.Now().After(f.deadline) {
+	if time.Now().After(f.queueDeadline) || f.deadline.HasPassed() {
 		return nil, errFetchQueueFull
 	}
 	response, err := f.fetchRecords(f.request)

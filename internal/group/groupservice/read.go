@@ -61,7 +61,7 @@ func (c *call) runRead(read func() error) error {
 			return err
 		}
 	}
-	return workers.runTask(read)
+	return workers.runTaskBefore(c.deadline, read)
 }
 
 func (c *call) fetchRecords(request *korvelv1.FetchRequest) (response *korvelv1.FetchResponse, err error) {

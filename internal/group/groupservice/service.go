@@ -19,6 +19,7 @@ import (
 	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -177,9 +178,10 @@ func (reply replyFunc) sendResponse(response *korvelv1.Response, err error) {
 // call is one request about one group. ctx is the leader context of the term that received it.
 type call struct {
 	*service
-	ctx    context.Context
-	id     group.ID
-	caller *servicepb.Caller
+	ctx      context.Context
+	id       group.ID
+	caller   *servicepb.Caller
+	deadline traffic.Deadline
 }
 
 func (s *service) serveDevice(request shard.Request) {
@@ -191,7 +193,7 @@ func (s *service) serveDevice(request shard.Request) {
 	case input.Request.GetSend() != nil:
 		s.sendMessage(ctx, id, buffer, reply)
 	default:
-		c := &call{service: s, ctx: ctx, id: id, caller: input.Caller}
+		c := &call{service: s, ctx: ctx, id: id, caller: input.Caller, deadline: request.Deadline}
 		if fetch := input.Request.GetFetch(); fetch != nil && !fetch.UseReplayLimit {
 			c.serveFetch(fetch, reply)
 			return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 )
 
 // A request's context does not end when its caller stops waiting. Without these timeouts, an
@@ -36,4 +37,14 @@ func (l workerLimit) runTask(task func() error) error {
 	}
 	defer func() { <-l.slots }()
 	return task()
+}
+
+// runTaskBefore is runTask for the first step of a request, which has had no effect yet.
+func (l workerLimit) runTaskBefore(deadline traffic.Deadline, task func() error) error {
+	return l.runTask(func() error {
+		if deadline.HasPassed() {
+			return shard.ErrDeadlinePassed
+		}
+		return task()
+	})
 }

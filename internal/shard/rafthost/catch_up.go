@@ -61,7 +61,7 @@ func (r *replica) selectAppendLane(to ReplicaID, message *raftpb.Message) peer.L
 		}
 	}
 	l := r.leadership.Load()
-	if committedBytes < minCatchUpBytes || l == nil {
+	if l == nil || committedBytes < minCatchUpBytes && !l.getFollower(to).isLagging {
 		return peer.LaneReplication
 	}
 	others := slices.DeleteFunc(excludeReplica(r.membership.Voters, to), func(voter ReplicaID) bool {

@@ -18,6 +18,7 @@ import (
 	"korvel.example/korvel/internal/pacing"
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/tracing"
 )
 
 // Tuning holds the optional settings of a Host. Zero selects the default.
@@ -99,6 +100,7 @@ type Host struct {
 	proposedBytes atomic.Int64 // admitted and not yet answered
 	disk          diskSpace
 	scrub         scrubState
+	isSlow        atomic.Bool
 	counters      counters
 
 	snapshotSlots         chan struct{}
@@ -225,9 +227,10 @@ func (h *Host) setReplica(id shard.ID, r *replica) {
 
 // HandleRequest sets request.Context and passes request to the shard's service.
 // If this node is not the leader, it returns false without a reply.
-func (h *Host) HandleRequest(id shard.ID, request shard.Request) bool {
+func (h *Host) HandleRequest(id shard.ID, request shard.Request, span *tracing.Span) bool {
 	if r := h.getReplicas()[id]; r != nil {
 		if request.Context = r.LeaderContext(); request.Context != nil {
+			request.Context = span.AddToContext(request.Context)
 			r.service.HandleRequest(request)
 			return true
 		}

@@ -17,6 +17,7 @@ const (
 	impairmentDamage impairments = 1 << iota
 	impairmentLowDisk
 	impairmentMissingSegments
+	impairmentSlowNode
 )
 
 func (r *replica) getImpairments() (set impairments) {
@@ -29,8 +30,14 @@ func (r *replica) getImpairments() (set impairments) {
 	if _, isComplete := r.segments.countMissing(); !isComplete || r.membership.Version == 0 {
 		set |= impairmentMissingSegments
 	}
+	if r.host.isSlow.Load() {
+		set |= impairmentSlowNode
+	}
 	return set
 }
+
+// SetSlow makes the host give its leaderships to healthy voters while isSlow is true.
+func (h *Host) SetSlow(isSlow bool) { h.isSlow.Store(isSlow) }
 
 // annotateHeartbeatResponse uses fields that Raft leaves unused in a MsgHeartbeatResp.
 func (r *replica) annotateHeartbeatResponse(response *raftpb.Message) {

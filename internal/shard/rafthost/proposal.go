@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/tracing"
 )
 
 const (
@@ -61,6 +62,7 @@ func (r *replica) Propose(ctx context.Context, command []byte) (any, error) {
 }
 
 func (r *replica) ProposeAsync(ctx context.Context, command []byte, callback func(any, error)) {
+	callback = tracing.EndBeforeCallback(tracing.StartChildSpan(ctx, "log.propose"), callback)
 	if err := r.enqueueProposal(ctx, proposal{command, callback}); err != nil {
 		r.host.counters.refusedProposals.Add(1)
 		callback(nil, err)

@@ -34,6 +34,7 @@ type follower struct {
 	caughtUpTickCount int
 	nextTransferTick  int
 	impairments       impairments
+	isLagging         bool // it lacks entries that were committed several ticks ago
 	isMissing         bool // its node no longer has the replica
 }
 
@@ -67,6 +68,7 @@ func (r *replica) reconcile(l *leadership) {
 		if f.caughtUpTickCount++; f.silentTickCount > 1 || progress.Match < l.recentCommits[0] || progress.State != tracker.StateReplicate {
 			f.caughtUpTickCount = 0
 		}
+		f.isLagging = progress.Match < l.recentCommits[0]
 		f.silentTickCount++
 	})
 	r.replicatedIndex = max(r.replicatedIndex, replicatedIndex)
