@@ -65,7 +65,7 @@ func (a *archive) requireNoError(err error) {
 
 // startArchive starts a node on the archive at path. The node gets new certificates, because stored
 // ones would expire, and no runtime directory, as after a reboot.
-func startArchive(t *testing.T, path string) *archive {
+func startArchive(t *testing.T, path string, segmentAge time.Duration) *archive {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	a := &archive{t: t, ctx: ctx, directory: t.TempDir()}
@@ -82,6 +82,7 @@ func startArchive(t *testing.T, path string) *archive {
 	options := localcluster.Options{NodeCount: 1, Directory: a.directory, Configure: func(config *node.Config) {
 		config.Cluster.AccountShards, config.Cluster.GroupShards = 2, 2
 		config.Service.EvictionDelay.Duration = evictionDelay
+		config.Storage.SegmentAge.Duration = segmentAge
 	}}
 	a.cluster, err = localcluster.Start(ctx, options)
 	a.requireNoError(err)
@@ -188,7 +189,20 @@ func (a *archive) fetchRevocation(storeName string) *korvelv1.RevocationStatus {
 // TestVersion1DataOpens uses the archive that testdata/generate.go describes. Kofi's revocation is
 // done. Ama's revocation, the third group and the last messages are only in the Raft log.
 func TestVersion1DataOpens(t *testing.T) {
-	a := startArchive(t, "testdata/version1.zip")
+	verifyVersion1Data(t, startArchive(t, "testdata/version1.zip", 0))
+}
+
+func TestVersion1RecordsMoveToSegments(t *testing.T) {
+	a := startArchive(t, "testdata/version1.zip", time.Second)
+	pattern := filepath.Join(a.cluster.Nodes()[0].DataDirectory, "segments", "*", "*")
+	for paths := []string(nil); len(paths) < 2; paths, _ = filepath.Glob(pattern) {
+		a.requireNoError(a.ctx.Err())
+		time.Sleep(100 * time.Millisecond)
+	}
+	verifyVersion1Data(t, a)
+}
+
+func verifyVersion1Data(t *testing.T, a *archive) {
 	a.requireDone(a.fetchRevocation("kofi-laptop"), 2)
 	if status := a.fetchRevocation("ama-laptop"); status.Done || status.PendingCount != 3 {
 		t.Fatalf("status is %v, expected 3 pending groups", status)

@@ -284,10 +284,16 @@ func (f *fixture) getGroupInfo(member *grouptest.Member) *korvelv1.GetGroupInfoR
 	return f.requireSuccess(member, &korvelv1.GetGroupInfoRequest{}).GetGroupInfo()
 }
 
-// listRows returns the values of all rows of the group shard.
+// listRows returns the values of all rows of the group shard, except the ledger's: no ledger consumes them here.
 func (f *fixture) listRows() (values [][]byte) {
+	const ledgerKeyspace = 0xf0
 	_ = f.cluster.Replica(groupShard).View(func(reader shard.Reader) error {
-		reader.Scan(nil, nil, func(_, value []byte) bool { values = append(values, bytes.Clone(value)); return true })
+		reader.Scan(nil, nil, func(key, value []byte) bool {
+			if key[0] != ledgerKeyspace {
+				values = append(values, bytes.Clone(value))
+			}
+			return true
+		})
 		return nil
 	})
 	return values
