@@ -144,3 +144,14 @@ func BenchmarkWriteGroupStates(b *testing.B) {
 		requireNoError(b, file.Write(changes))
 	}
 }
+
+func TestSQLiteRequestsAFullSync(t *testing.T) {
+	s := openTestStore(t, filepath.Join(t.TempDir(), "store"))
+	for pragma, expected := range map[string]int{"fullfsync": 1, "synchronous": 2} {
+		var value int
+		requireNoError(t, s.database.QueryRow("PRAGMA "+pragma).Scan(&value))
+		if value != expected {
+			t.Errorf("%s is %d, expected %d", pragma, value, expected)
+		}
+	}
+}

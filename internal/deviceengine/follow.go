@@ -50,6 +50,10 @@ func (g *group) followLog(ctx context.Context) (err error) {
 func (t *transaction) applyIndexedRemoval() error {
 	if view := t.group.getView(); view.needsRemoval() {
 		sequence := view.getLatestRemoval()
+		if t.status == statusRemoved {
+			t.reportGap(sequence)
+			return nil
+		}
 		t.reportGap(sequence - 1)
 		t.reportLostJoin(view.membership)
 		t.dropState(statusRemoved, 0)

@@ -138,7 +138,9 @@ func (v groupView) needsRemoval() bool {
 		// The service removes the last member without a commit.
 		return v.sequence != 0 && v.sequence == v.getLatestRemoval()
 	}
-	return v.status == statusLost && !v.needsJoin() && v.membership.GetState() == korvelv1.Membership_REMOVED
+	// An evicted user can be removed later, without a commit.
+	endsEviction := v.status == statusRemoved && v.membership.GetJoinSequence() != 0 && v.membership.GetSequence() > v.sequence
+	return (v.status == statusLost || endsEviction) && !v.needsJoin() && v.membership.GetState() == korvelv1.Membership_REMOVED
 }
 
 func (v groupView) isLockedOut() bool {

@@ -114,7 +114,13 @@ func (m *outgoingMessage) sendOnce(ctx context.Context) (position Position, err 
 func (m *outgoingMessage) resumeSend(ctx context.Context) (Position, error) {
 	stored := &m.idempotency.stored
 	if stored.Sequence != 0 {
-		return Position{Sequence: stored.Sequence, Epoch: stored.Epoch}, nil
+		isLost, err := m.group.checkLostRecord(ctx, stored.Sequence)
+		if err != nil {
+			return Position{}, err
+		} else if !isLost {
+			return Position{Sequence: stored.Sequence, Epoch: stored.Epoch}, nil
+		}
+		stored.Sequence = 0
 	}
 	if len(stored.Request) > 0 {
 		request := &korvelv1.SendRequest{}
@@ -127,6 +133,18 @@ func (m *outgoingMessage) resumeSend(ctx context.Context) (Position, error) {
 		}
 	}
 	return m.sendUntilAccepted(ctx)
+}
+
+// checkLostRecord reports whether a restore of the service has lost the record at sequence (P9).
+func (g *group) checkLostRecord(ctx context.Context, sequence uint64) (isLost bool, err error) {
+	request := &korvelv1.FetchRequest{AfterSequence: sequence - 1, MaxBytes: 1}
+	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+	records := response.GetFetch().GetRecords()
+	if len(records) == 0 {
+		return false, err
+	}
+	return getPreviousSequence(records[0]) < sequence && sequence < records[0].Sequence ||
+		records[0].Kind == korvelv1.Record_CREATION, nil
 }
 
 // cleanSendLog is the background work that deletes expired entries.

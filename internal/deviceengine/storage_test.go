@@ -9,9 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/virtualclient"
 )
 
 // enrolOfflineUsers returns the names of count new users who have only a last-resort KeyPackage.
@@ -140,9 +142,14 @@ func TestDerivationEpochsAreDeletedAfterRevocations(t *testing.T) {
 		laptop := h.linkDevice(phone)
 		h.revokeDevice(phone, laptop)
 	}
-	h.waitUntil("one derivation epoch is left", func() bool {
-		epochCount, _ := h.measureStore(phone.Config.Store, "keyring/")
-		return epochCount == 1
+	// This SelfUpdateInterval also starts a new epoch every 800 ms, and those must be kept.
+	h.waitUntil("the store has only epochs that follow the last revocation", func() bool {
+		secrets, err := deviceengine.ReadSecrets(h.copyStore(phone.Config.Store))
+		h.requireNoError(err)
+		return !slices.ContainsFunc(secrets.Keyring.Epochs(), func(epoch *virtualclient.Epoch) bool {
+			issued, err := credential.Parse(epoch.Credential())
+			return err != nil || issued.RevocationCount < 5
+		})
 	})
 	h.requireDelivery(group, phone, member)
 }

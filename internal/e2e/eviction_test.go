@@ -87,3 +87,31 @@ func TestLeaveAndJoinAgain(t *testing.T) {
 		t.Fatalf("the phone read %q, which was sent while its user was no member", event.Plaintext)
 	}
 }
+
+func TestMessagesThatAnEvictedUserCannotGetAreAGap(t *testing.T) {
+	for _, outcome := range []string{"removed", "recovered"} {
+		t.Run(outcome, func(t *testing.T) {
+			s := newScenario(t, withEvictionDelay(time.Second))
+			phone := s.linkDevice("phone")
+			s.createGroups(1)
+			s.requireNoError(phone.Sync(s.ctx))
+			phone.Disconnect()
+			s.revokeAsAdministrator(s.laptop)
+			s.waitForMembership(false)
+			missed := s.verifyDelivery(s.colleague).Positions[0].Sequence
+			if outcome == "removed" {
+				s.requireSuccess(s.colleague.RemoveMembers(s.ctx, s.groups[0], s.user))
+				phone.Connect()
+			} else {
+				phone = s.startDevice(deviceengine.Recover, s.user, "new phone", nil)
+			}
+			var gap deviceengine.Event
+			for gap.LastSequence < missed {
+				gap = s.waitForEvent(phone, deviceengine.EventGap)
+			}
+			if gap.Sequence > missed {
+				t.Fatalf("the gap is %+v, expected it to cover sequence %d", gap, missed)
+			}
+		})
+	}
+}

@@ -1,0 +1,31 @@
+package e2e
+
+import (
+	"testing"
+
+	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/restore"
+)
+
+func TestIdempotencyKeyRepeatsOnlyAMessageThatARestoreLost(t *testing.T) {
+	s := newRestoreScenario(t)
+	s.createGroups(1)
+	sendText := func(text string) deviceengine.Position {
+		position, err := s.laptop.SendWithKey(s.ctx, s.groups[0], []byte(text), "key of "+text)
+		s.requireNoError(err)
+		return position
+	}
+	kept := sendText("kept")
+	rollBack := s.createBackup()
+	lost := sendText("lost")
+	rollBack()
+	s.resumeShards(restore.Options{})
+
+	if repeated := sendText("kept"); repeated != kept {
+		t.Errorf("the kept message has position %+v, expected %+v", repeated, kept)
+	}
+	if first, second := sendText("lost"), sendText("lost"); first == lost || second != first {
+		t.Fatalf("the message lost at %+v has positions %+v and %+v, expected one new position", lost, first, second)
+	}
+	s.waitForTexts([]string{"kept", "lost"}, s.colleague)
+}
