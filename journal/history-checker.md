@@ -58,3 +58,29 @@ Three bugs were planted in the SDK, one at a time. No other check reported any o
 | Every 50th record from another user is reported as a gap | `random.toml` | 380 |
 | Keys of past epochs are deleted at every commit | `random.toml` | 6,065 |
 | A device follows its latest join instead of the earliest that it missed | Generated, with malformed commits and hijacked leaves | 4 |
+
+`encrypted_before_join`, `expired_join` and the evicted part of `not_member` were later removed: each excused a real
+loss, which the product no longer has.
+
+## Searching every refresh
+A leaf's key depends on its group, so no derivation can be shared between groups.
+
+| Option | Result |
+|---|---|
+| All generations for one leaf of each device | Missed a defect in a tenth of the groups |
+| All generations for every leaf | Calculated: 3,000 groups × 6,064 generations × 4 inner leaves, 73 million key derivations for one user |
+| The SDK reports the generation of each commit | Not built: a new code path, such as Updates, could omit the report, and a killed sibling loses its last ones |
+| A sibling's keys decrypt the generation that the leaf names, which is then tried in every epoch of the stolen device | Chosen: about ten derivations for each leaf. A defect that also names another generation is left to a search of all generations, bounded for each worker |
+
+## Other choices
+- **Pushes.** Waiting for a group's head would flag commits that are delivered lazily, so the target is its last message.
+  A fixed timeout would flag a slow link, so the 30 s restart whenever any device advances.
+- **Pending lists** are read by an administrator, without the siblings' latency. Counting those replies as "heard" would
+  have lowered `done_ms` with no change in the product.
+- **Clocks of two workers.** With dedicated sibling workers almost every message is sent on another clock than the one that
+  heard the seal, so P8 would have tested nothing. A barrier message's receipt time minus its sending time bounds the offset.
+- **Portable cryptography.** A commit in a blank tree of 100 members, three alternating runs on a loaded Zen core: 1.8-2.4 ms
+  natively, 8.9-10.9 ms without AVX2 and AVX-512, and 11.1-13.6 ms also without ADX and BMI2. The last was tried first,
+  and dropped because those two are not vector instructions.
+- **What was wrong.** The first run with evictions gave hundreds of false violations of P3. The membership parser knew only
+  the proposals attached to a commit, not those that the service had logged before it.

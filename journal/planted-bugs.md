@@ -34,6 +34,36 @@ and showed no violation.
 | The account acknowledges without waiting for leases | Missed with seeds 1-5: a healthy gateway hears of the revocation as fast as the client does. | The fault `partial_partition`, scripted 200 ms before each report. | P6, with both seeds |
 | Raft commits on the leader's own acknowledgement, under `hot_group_quorum` faults only | That fault always included the leader. | It draws a random majority. | P5: accepted without a quorum |
 
+## Five defects that `smoke.toml` passed
+
+At 169307f the smoke workload exited with 0 with each of these. The model that changed the checker also planted them
+again, one at a time, so they are regression cases and not an independent test. Each row is one run with seed 1, which
+now exits with 1. Without a defect it exits with 0.
+
+| Planted bug | Why it was missed | Change | Violations |
+|---|---|---|---|
+| Every tenth generation of a refresh takes its keys from the previous derivation epoch | One commit of each device was searched | Every new leaf is searched | 15 of P3; 136 of 151 groups verified. The same with the search of all generations cut to one leaf |
+| The inbox drops every tenth event | No device used the inbox | Siblings and the probe do | 109 of P7, 20 of P3 |
+| A user's second revocation voids no KeyPackage | One revocation for each user | `stolen_devices`, and one more revocation at the end of every run | 3 of P2, one from each node |
+| The pending list is always empty | It was read only after done | It is read during the revocation, and in the last revocation, which no device works on | 454 of P3, 5 of P8 |
+| The SDK ignores pushes in a quarter of the groups | Verification began with a sync | Devices must first reach each last message by themselves | 1,450 of P7 |
+
+## Seals and evictions
+
+"Offline" is `smoke.toml` for 20 s with two stolen devices, reported by an administrator, and two siblings that return
+after 12 s. Without a defect it shows no violation.
+
+| Planted bug | Workload | Violations |
+|---|---|---|
+| Shards confirm a seal and apply it to no group | `smoke.toml` | 5 of P8 |
+| They skip a quarter of the groups | `smoke.toml` | **None.** About five messages fall in the 160 ms between sealed and done, and none was in such a group |
+| The same | Offline | 409 of P8 |
+| The revoked device stays a recipient of deposits | Offline | 864 of P8 |
+| The deposit of every second epoch is withheld from the owner | Offline | 802 of P7 |
+
+Sending probes right after the seal would catch the second row. They were not added: with no sibling online they would
+cause evictions in groups that the workload leaves idle.
+
 ## Still missed by the simulator
 
 | Planted bug | Runs | Caught by |
