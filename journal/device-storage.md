@@ -48,3 +48,11 @@ The default became 256 once busy groups were protected from eviction ([one-machi
 A device that followed 75 commits and 200 messages a second wrote 3.1 MB/s, because the hot groups' state was written every 200 ms.
 With 2 s it wrote 1.8 MB/s, and its CPU time did not change (one run each). The delay is now 1 s, since it also prolongs the life of
 consumed secrets on disk.
+
+## A test that waited for a transient state
+
+`TestDerivationEpochsAreDeletedAfterRevocations` timed out in five of six processes that shared one core, within 12 runs each. It
+waited for the store to hold exactly one epoch. Its short self-update interval also starts an epoch every 800 ms, and the store is
+written at most once a second. Logging the stored epochs showed that all stale ones were deleted in each of 12 runs, and that in 4
+the same write already added the next epoch. The product was right. The test now waits until no stored epoch precedes the last
+revocation, and passed 72 runs under the same load.

@@ -38,3 +38,19 @@ resync follows agreement. It passed 30 consecutive runs.
 **Found on the way.** The service omits the bodies of a revoked device's records after 1 MiB, and the device treated the
 empty inner commit as an error to retry. A thief who made enough inner commits while the sibling was offline would have
 stopped its account log for good. The device now resyncs (`TestRevocationAfterTheAccountLogWasFilled`).
+
+## A backup from before a link
+
+A store that was restored from before it approved a link could not process its own inner commit. A sibling sent it the
+derivation epoch, but had already deleted the operation secret of the next outer commit. The 20 messages after that commit
+were a gap, whichever device had made it.
+
+| Option | Decision |
+|---|---|
+| Siblings keep used operation secrets for a while | Rejected: it costs every user forward secrecy, and any period is too short for some backup |
+| A sibling sends the group's state | Rejected: it has deleted the keys of the messages that it has read |
+| A commit that only adds a device has no path | Built, in one line |
+
+The backup then processes the link like a sibling's. The cost is that approving a link no longer excludes a leaked copy of
+the approver. A sibling's link never did. Removals and the periodic new epoch keep their paths, so a backup from before the
+device made one of those can still have a gap: being unable to follow them is their purpose.
