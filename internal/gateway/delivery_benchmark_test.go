@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -32,8 +33,10 @@ var (
 	devicesPerConnection = flag.Int("devices-per-connection", 1, "devices that share a connection in BenchmarkDelivery")
 	gatewayCount         = flag.Int("gateways", 16, "gateways that share each group's online devices")
 	deliveryRate         = flag.Float64("rate", 2.8, "deliveries per second and device")
-	benchmarkDelay       = flag.Duration("push-delay", 180*time.Millisecond, "Config.MaxPushDelay")
-	deliveryProfile      = flag.String("delivery-profile", "", "file for the CPU profile of the measured phase")
+	benchmarkDelay       = flag.Duration("push-delay", 150*time.Millisecond, "Config.MaxPushDelay")
+	benchmarkGroupCount  = flag.Int("groups", groupsPerDevice, "groups of each device")
+	isIndexCold          = flag.Bool("cold", false, "connect to a gateway that is no user's home")
+	deliveryProfile      = flag.String("delivery-profile", "", "prefix of the files for the profiles of the phases")
 )
 
 const (
@@ -69,7 +72,7 @@ func drawGroupSize(random *rand.Rand) int {
 // planGroups returns, for each group with a subscriber on this gateway, the indexes of those devices.
 func planGroups() (groups [][]int) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for subscriptionCount := 0; subscriptionCount < *deviceCount*groupsPerDevice; {
+	for subscriptionCount := 0; subscriptionCount < *deviceCount**benchmarkGroupCount; {
 		var devices []int
 		for range int(float64(drawGroupSize(random)) * onlineDevicesPerUser) {
 			if random.IntN(*gatewayCount) == 0 {
@@ -166,8 +169,15 @@ func BenchmarkDelivery(b *testing.B) {
 func measureDelivery(b *testing.B, transport string) {
 	groups := planGroups()
 	model := newPopulatedBackend(b, groups)
-	e, _ := json.Marshal(startServer(b, model.startGateway(b, Config{MaxPushDelay: *benchmarkDelay, CoreCount: runtime.GOMAXPROCS(0)}), transport))
-	idleBytes, idleCPU := measureLiveBytes(), measureCPUSeconds(b)
+	g := model.startGateway(b, Config{MaxPushDelay: *benchmarkDelay, CoreCount: runtime.GOMAXPROCS(0)})
+	e, _ := json.Marshal(startServer(b, g, transport))
+	idleBytes := measureLiveBytes()
+	if !*isIndexCold {
+		retainAllUsers(b, g)
+		b.ReportMetric((measureLiveBytes()-idleBytes)/1e3/float64(*deviceCount), "KB/user")
+		idleBytes = measureLiveBytes()
+	}
+	idleCPU, stopProfile := measureCPUSeconds(b), startProfile("connect")
 	clients := exec.CommandContext(b.Context(), os.Args[0], os.Args[1:]...)
 	clients.Env, clients.Stderr = append(os.Environ(), clientVariable+"="+string(e)), os.Stderr
 	input, _ := clients.StdinPipe()
@@ -178,12 +188,14 @@ func measureDelivery(b *testing.B, transport string) {
 		b.Fatal(err)
 	}
 	b.ReportMetric((measureCPUSeconds(b)-idleCPU)*1e6/float64(*deviceCount), "µs/connect")
+	stopProfile()
 	runtime.GC()
 
 	// The first call warms up connections and the push delay. The second replaces its figure.
 	deliveryCount := generateTraffic(b, model, groups, time.Second) + generateTraffic(b, model, groups, benchmarkDuration)
 	time.Sleep(time.Second)
-	b.ReportMetric((measureLiveBytes()-idleBytes)/1e3/float64(*deviceCount), "KB/device")
+	cacheBytes := float64(readMetric(b, g, "record_cache_bytes"))
+	b.ReportMetric((measureLiveBytes()-idleBytes-cacheBytes)/1e3/float64(*deviceCount), "KB/device")
 	if err := errors.Join(input.Close(), reports.Decode(&latencies), clients.Wait()); err != nil || len(latencies) != deliveryCount {
 		b.Fatalf("the devices received %d of %d records: %v", len(latencies), deliveryCount, err)
 	}
@@ -193,12 +205,35 @@ func measureDelivery(b *testing.B, transport string) {
 	runtime.KeepAlive(groups)
 }
 
+// retainAllUsers makes g a home of every user.
+func retainAllUsers(b *testing.B, g *Gateway) {
+	for device := range *deviceCount {
+		g.hub.RetainUser(fmt.Sprint(device))
+	}
+	for readMetric(b, g, "memberships") < *deviceCount**benchmarkGroupCount {
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// startProfile does nothing without -delivery-profile.
+func startProfile(phase string) (stop func()) {
+	if *deliveryProfile == "" {
+		return func() {}
+	}
+	var cpu, heap bytes.Buffer
+	_ = pprof.StartCPUProfile(&cpu)
+	return func() {
+		pprof.StopCPUProfile()
+		runtime.GC()
+		_ = pprof.WriteHeapProfile(&heap)
+		_ = os.WriteFile(*deliveryProfile+phase+".cpu", cpu.Bytes(), 0o600)
+		_ = os.WriteFile(*deliveryProfile+phase+".heap", heap.Bytes(), 0o600)
+	}
+}
+
 // generateTraffic appends records at a fixed rate of deliveries, and reports their CPU time.
 func generateTraffic(b *testing.B, model *backend, groups [][]int, duration time.Duration) (deliveryCount int) {
-	if file, err := os.Create(*deliveryProfile); err == nil && pprof.StartCPUProfile(file) == nil {
-		defer file.Close()
-		defer pprof.StopCPUProfile()
-	}
+	defer startProfile("delivery")()
 	const zipfExponent = 0.7
 	random, body := rand.New(rand.NewPCG(3, 4)), make([]byte, benchmarkRecordBytes)
 	startCPU := measureCPUSeconds(b)

@@ -93,10 +93,7 @@ func (c *networkClient) openSessions(groupsOfUser map[string][]groupID) error {
 	var requests []*korvelv1.Request
 	for user, groups := range groupsOfUser {
 		_, key, _ := ed25519.GenerateKey(nil)
-		authenticate, subscribe := buildAuthentication(frame.Hello.Challenge, user, key), buildSubscribe(groups...)
-		for _, cursor := range subscribe.GetSubscribe().Groups {
-			cursor.Sequence = 1
-		}
+		authenticate, subscribe := buildAuthentication(frame.Hello.Challenge, user, key), buildResume(groups, false)
 		authenticate.SessionId, subscribe.SessionId = uint32(len(requests)), uint32(len(requests))
 		requests = append(requests, authenticate, subscribe)
 	}
