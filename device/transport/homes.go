@@ -2,6 +2,8 @@ package transport
 
 import (
 	"cmp"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
@@ -28,6 +30,10 @@ func (c *connection) offerHomes(addresses []string) {
 
 // adoptHomes makes d dial the known ones of homes first, and reports whether the preferred address changed.
 func (d *dialer) adoptHomes(homes []string, currentAddress string) (isChanged bool) {
+	if currentAddress != d.preferredAddress { // The first is near a node that only a failure led to.
+		homes = slices.Clone(homes)
+		rand.Shuffle(len(homes), reflect.Swapper(homes))
+	}
 	index := slices.IndexFunc(homes, func(address string) bool { return slices.Contains(d.addresses, address) })
 	isChanged = index >= 0 && !slices.Contains(homes, d.preferredAddress)
 	if isChanged {

@@ -125,8 +125,17 @@ func (t *transaction) applyQueuedRecords(checkedHead uint64) error {
 
 // fetchRecords queues the next records of the log, and reports those that are gone as a gap.
 func (g *group) fetchRecords(ctx context.Context, maxBytes uint32) error {
+	return g.sendFetch(ctx, &korvelv1.FetchRequest{MaxBytes: maxBytes})
+}
+
+// fetchKnownRecords is fetchRecords for a caller that needs no current head, so the gateway may answer.
+func (g *group) fetchKnownRecords(ctx context.Context, maxBytes uint32) error {
+	return g.sendFetch(ctx, &korvelv1.FetchRequest{MaxBytes: maxBytes, AllowCached: true})
+}
+
+func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) error {
 	view := g.getView()
-	request := &korvelv1.FetchRequest{AfterSequence: view.sequence, MaxBytes: maxBytes}
+	request.AfterSequence = view.sequence
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 	isRefused := errors.Is(err, ErrNotMember)
 	if err != nil && !isRefused {
@@ -175,7 +184,7 @@ func (g *group) catchUp(ctx context.Context) (err error) {
 		if len(g.getApplicableRecords()) > 0 {
 			err = g.applyQueue(ctx)
 		} else if g.getView().sequence == view.sequence {
-			err = g.fetchRecords(ctx, foregroundFetchBytes)
+			err = g.fetchKnownRecords(ctx, foregroundFetchBytes)
 		}
 	}
 	return err

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"korvel.example/korvel/device/transport"
@@ -110,22 +109,21 @@ func (d *Device) compareHeads(ctx context.Context, isLinearizable bool) (confirm
 
 // subscribe makes the node verify and follow groups, and announce their heads.
 func (d *Device) subscribe(ctx context.Context, groups []*group) {
+	d.retry(ctx, func(ctx context.Context) error { return d.sendCursors(ctx, groups) })
+}
+
+func (d *Device) sendCursors(ctx context.Context, groups []*group) error {
 	var cursors []*korvelv1.GroupCursor
 	for _, g := range groups {
 		if view := g.getView(); view.isMember() {
 			cursors = append(cursors, &korvelv1.GroupCursor{GroupId: g.id[:], Sequence: view.head})
 		}
 	}
-	var calls sync.WaitGroup
-	for batch := range slices.Chunk(cursors, subscribeBatchSize) {
-		calls.Go(func() {
-			d.retry(ctx, func(ctx context.Context) error {
-				_, err := d.callSubscribe(ctx, &korvelv1.SubscribeRequest{Groups: batch})
-				return err
-			})
-		})
-	}
-	calls.Wait()
+	batches := slices.Collect(slices.Chunk(cursors, subscribeBatchSize))
+	return runParallel(ctx, len(batches), maxParallelCalls, func(ctx context.Context, index int) error {
+		_, err := d.callSubscribe(ctx, &korvelv1.SubscribeRequest{Groups: batches[index]})
+		return err
+	})
 }
 
 // requestMissedRecords removes the first of groups, and has the node push the records that they lack.
@@ -156,7 +154,12 @@ func (d *Device) requestMissedRecords(ctx context.Context, groups *[]*group) err
 // confirmHeads returns the active groups whose heads it has read linearizably. It has most of the records
 // up to those heads pushed.
 func (d *Device) confirmHeads(ctx context.Context) (isConfirmed map[*group]bool, err error) {
-	confirmed, _, err := d.compareHeads(ctx, true)
+	confirmed, unconfirmed, err := d.compareHeads(ctx, true)
+	if slices.ContainsFunc(unconfirmed, func(g *group) bool { return g.getView().status == statusActive }) {
+		if err = d.sendCursors(ctx, unconfirmed); err == nil {
+			confirmed, _, err = d.compareHeads(ctx, true)
+		}
+	}
 	isConfirmed = make(map[*group]bool, len(confirmed))
 	for _, g := range confirmed {
 		g.updateView(func(view *groupView) {

@@ -11,7 +11,8 @@ import (
 )
 
 func TestWokenDeviceFindsItsMessagesInAFewRequests(t *testing.T) {
-	const groupCount, maxRequestCount = 200, 8
+	// Three of the requests are needed only if the gateway does not follow all groups yet.
+	const groupCount, maxRequestCount = 200, 10
 	h := newHarness(t)
 	phone, colleague, groups := h.enrolUser(), h.enrolUser(), make([]deviceengine.GroupID, groupCount)
 	h.requireNoError(fixture.RunParallel(h.ctx, groupCount, func(ctx context.Context, index int) (err error) {

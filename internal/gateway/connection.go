@@ -190,7 +190,7 @@ func (c *connection) handleRequest(r request) *korvelv1.Error {
 		s.submitRead(r)
 		return nil
 	case len(r.groupID) > 0:
-		c.outbox.pushes.ResetWriteLimit()
+		s.observeWrite(r)
 	}
 	return s.forwardRequest(r, nil)
 }

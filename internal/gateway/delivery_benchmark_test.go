@@ -192,7 +192,7 @@ func measureDelivery(b *testing.B, transport string) {
 	runtime.GC()
 
 	// The first call warms up connections and the push delay. The second replaces its figure.
-	deliveryCount := generateTraffic(b, model, groups, time.Second) + generateTraffic(b, model, groups, benchmarkDuration)
+	deliveryCount := generateTraffic(b, model, groups, 2*benchmarkDuration) + generateTraffic(b, model, groups, benchmarkDuration)
 	time.Sleep(time.Second)
 	cacheBytes := float64(readMetric(b, g, "record_cache_bytes"))
 	b.ReportMetric((measureLiveBytes()-idleBytes-cacheBytes)/1e3/float64(*deviceCount), "KB/device")

@@ -47,6 +47,9 @@ func (s *session) submitRead(r request) {
 }
 
 func (s *session) forwardRead(r request, finish func(responseBytes int)) {
+	if s.serveFromCache(r, finish) {
+		return
+	}
 	if refusal := s.forwardRequest(r, finish); refusal != nil {
 		s.connection.outbox.sendError(r.id, refusal)
 		finish(0)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"korvel.example/korvel/internal/servicepb"
@@ -77,5 +78,38 @@ func TestUnansweredReadsDoNotBlockOthers(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		b.interceptReply.Store(nil)
 		s.expectCode(buildFetch(buildGroupID(2)), codeSuccess)
+	})
+}
+
+func TestRecordsThatALaggingDeviceReadsAreNotPushedAgain(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		b.appendRecord(testGroup, nil, []string{"ama"}, nil)
+		connectClient(t, g).openSession("ama", testGroup)
+		b.appendRecord(testGroup, nil, nil, nil)
+		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
+		s := connectClient(t, g).openSession("kofi", testGroup)
+		s.pauseReading()
+		for range 8 { // Record 4 is being written, and those up to 10 move to the backlog.
+			b.appendRecord(testGroup, make([]byte, 1000), nil, nil)
+			time.Sleep(2 * time.Second)
+		}
+		sendFetch := func(after uint64) uint64 {
+			request := buildFetch(testGroup)
+			request.Body = &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{AfterSequence: after, MaxBytes: 2500, AllowCached: true}}
+			return s.sendRequest(request)
+		}
+		cachedID, send := sendFetch(4), buildSend(testGroup, 1)
+		send.GetSend().AfterSequence = 8
+		s.sendRequest(send)
+		sendFetch(1) // precedes the membership, so only the leader may answer
+		synctest.Wait()
+		s.resumeReading()
+		if records := s.waitForResponse(cachedID).GetFetch().GetRecords(); len(records) != 2 || records[0].Sequence != 5 {
+			t.Errorf("the fetch returned %d records, expected records 5 and 6", len(records))
+		}
+		s.expectPushes(11, 4, 9, 10, 11)
+		if count := len(b.listServed()); count != 2 {
+			t.Errorf("the leader served %d requests, expected 2", count)
+		}
 	})
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/gateway/flowcontrol"
-	"korvel.example/korvel/internal/traffic"
 	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -16,9 +15,7 @@ const (
 
 // subscribeCall is a SubscribeRequest that is being served.
 type subscribeCall struct {
-	session        *session
-	id             uint64
-	ticket         flowcontrol.Ticket
+	localCall
 	cursors        []fanout.Cursor
 	maxRecordBytes uint32
 	summary        *korvelv1.GroupSummary
@@ -26,7 +23,7 @@ type subscribeCall struct {
 }
 
 func (s *session) subscribe(r request) *korvelv1.Error {
-	call := &subscribeCall{session: s, id: r.id}
+	call := &subscribeCall{localCall: localCall{session: s, id: r.id}}
 	if refusal := call.parseRequest(r.body); refusal != nil {
 		return refusal
 	}
@@ -107,28 +104,5 @@ func (c *subscribeCall) sendComparison(comparison *korvelv1.SubscribeResponse, e
 		c.refuse(convertReadError(err))
 		return
 	}
-	s, response := c.session, wirefield.EncodeMessage(&korvelv1.Response{Body: &korvelv1.Response_Subscribe{Subscribe: comparison}})
-	send := func() {
-		s.callWhenServable(func(refusal *korvelv1.Error) { // P6
-			if refusal != nil {
-				c.refuse(refusal)
-			} else {
-				c.respond(response)
-			}
-		})
-	}
-	isMetered := len(response) > maxUnmeteredResponseBytes && !s.IsRefreshing()
-	if !isMetered || s.connection.gateway.link.RequestWrite(traffic.QueueResponse, len(response), send) {
-		send()
-	}
-}
-
-func (c *subscribeCall) refuse(refusal *korvelv1.Error) {
-	c.session.connection.outbox.sendError(c.id, refusal)
-	c.ticket.Release(false)
-}
-
-func (c *subscribeCall) respond(response []byte) {
-	c.session.connection.outbox.sendResponse(c.id, response)
-	c.ticket.Release(true)
+	c.respondWhenPermitted(wirefield.EncodeMessage(&korvelv1.Response{Body: &korvelv1.Response_Subscribe{Subscribe: comparison}}))
 }

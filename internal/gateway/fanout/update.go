@@ -27,8 +27,8 @@ type update struct {
 	isImmediate bool
 	// refreshedUsers is GroupEvent.refreshed_users.
 	refreshedUsers []string
-	// encoded is nil if the gateway lacks the records.
-	encoded []byte
+	// encoded is nil if the gateway lacks the records. record is its suffix.
+	encoded, record []byte
 	// span lasts from the arrival of a sampled record until its first push is written.
 	span *tracing.Span
 }
@@ -38,7 +38,7 @@ func newRecordUpdate(id GroupID, sequence uint64, record []byte) *update {
 	const maxOverheadBytes = 36
 	encoded := appendNotification(make([]byte, 0, maxOverheadBytes+len(record)), id, sequence)
 	encoded = wirefield.AppendMessage(encoded, fieldRecords, record, nil)
-	return &update{id: id, after: sequence - 1, head: sequence, encoded: encoded}
+	return &update{id: id, after: sequence - 1, head: sequence, encoded: encoded, record: encoded[len(encoded)-len(record):]}
 }
 
 func appendNotification(output []byte, id GroupID, head uint64) []byte {

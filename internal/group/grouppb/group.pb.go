@@ -9,15 +9,13 @@
 package grouppb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	servicepb "korvel.example/korvel/internal/servicepb"
+	v1 "korvel.example/korvel/proto/korvel/v1"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	servicepb "korvel.example/korvel/internal/servicepb"
-	v1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (

@@ -6,12 +6,10 @@ package grouppb
 
 import (
 	fmt "fmt"
-	io "io"
-
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
+	io "io"
 	servicepb "korvel.example/korvel/internal/servicepb"
 	v1 "korvel.example/korvel/proto/korvel/v1"
 )

@@ -1531,8 +1531,11 @@ type FetchRequest struct {
 	UseReplayLimit bool `protobuf:"varint,3,opt,name=use_replay_limit,json=useReplayLimit,proto3" json:"use_replay_limit,omitempty"`
 	// Return no record unless all up to the head fit in the limit.
 	OnlyIfComplete bool `protobuf:"varint,4,opt,name=only_if_complete,json=onlyIfComplete,proto3" json:"only_if_complete,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node may answer a subscribed session with at least one record from its cache. The response's
+	// head_sequence may then lag, and its epoch is not set.
+	AllowCached   bool `protobuf:"varint,12,opt,name=allow_cached,json=allowCached,proto3" json:"allow_cached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchRequest) Reset() {
@@ -1589,6 +1592,13 @@ func (x *FetchRequest) GetUseReplayLimit() bool {
 func (x *FetchRequest) GetOnlyIfComplete() bool {
 	if x != nil {
 		return x.OnlyIfComplete
+	}
+	return false
+}
+
+func (x *FetchRequest) GetAllowCached() bool {
+	if x != nil {
+		return x.AllowCached
 	}
 	return false
 }
@@ -2446,12 +2456,13 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x11GetEscrowResponse\x12!\n" +
 	"\fmessage_keys\x18\x01 \x01(\fR\vmessageKeys\x12\x1f\n" +
 	"\vwrapped_key\x18\x02 \x01(\fR\n" +
-	"wrappedKey\"\xa6\x01\n" +
+	"wrappedKey\"\xc9\x01\n" +
 	"\fFetchRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12(\n" +
 	"\x10use_replay_limit\x18\x03 \x01(\bR\x0euseReplayLimit\x12(\n" +
-	"\x10only_if_complete\x18\x04 \x01(\bR\x0eonlyIfComplete\"\xbd\x01\n" +
+	"\x10only_if_complete\x18\x04 \x01(\bR\x0eonlyIfComplete\x12!\n" +
+	"\fallow_cached\x18\f \x01(\bR\vallowCached\"\xbd\x01\n" +
 	"\rFetchResponse\x12+\n" +
 	"\arecords\x18\x01 \x03(\v2\x11.korvel.v1.RecordR\arecords\x12#\n" +
 	"\rhead_sequence\x18\x02 \x01(\x04R\fheadSequence\x12\x14\n" +

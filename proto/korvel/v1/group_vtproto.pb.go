@@ -587,6 +587,7 @@ func (m *FetchRequest) CloneVT() *FetchRequest {
 	r.MaxBytes = m.MaxBytes
 	r.UseReplayLimit = m.UseReplayLimit
 	r.OnlyIfComplete = m.OnlyIfComplete
+	r.AllowCached = m.AllowCached
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2128,6 +2129,16 @@ func (m *FetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowCached {
+		i--
+		if m.AllowCached {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.OnlyIfComplete {
 		i--
 		if m.OnlyIfComplete {
@@ -3294,6 +3305,9 @@ func (m *FetchRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.OnlyIfComplete {
+		n += 2
+	}
+	if m.AllowCached {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6691,6 +6705,26 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyIfComplete = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowCached", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowCached = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
