@@ -16,6 +16,7 @@ var (
 	ErrAlreadyMember      = deviceengine.ErrAlreadyMember
 	ErrKeyPackageRejected = deviceengine.ErrKeyPackageRejected
 	ErrNoKeyPackage       = deviceengine.ErrNoKeyPackage
+	ErrQuotaExceeded      = deviceengine.ErrQuotaExceeded
 	ErrInvalidArgument    = deviceengine.ErrInvalidArgument
 	ErrUnknownLinkCode    = deviceengine.ErrUnknownLinkCode
 	// ErrStorage reports a failed store operation or invalid stored data. A failed write stops the

@@ -56,6 +56,7 @@ func newRootCommand() *cobra.Command {
 		newClusterCommand(),
 		newMembershipCommand(),
 		newBackupCommand(),
+		newQuotaCommand(),
 		newDemoCommand(),
 		newDeviceCommand(),
 		newAdminCommand(),

@@ -23,6 +23,8 @@ type Result struct {
 	// NeedsLedger means that the reply must wait for ledger.WaitForReplication.
 	NeedsLedger bool
 	Restore     *servicepb.RestoreResult
+	Charge      *servicepb.ChargeResponse
+	Quota       *servicepb.QuotaStatus
 }
 
 // Change describes the effect of a command on one account.
@@ -110,7 +112,11 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 	case *accountpb.Command_Claim:
 		return t.editAccount(body.Claim.User).claimKeyPackage(body.Claim)
 	case *accountpb.Command_PrepareJoin:
-		return t.prepareJoins(body.PrepareJoin.Joins)
+		return t.prepareJoins(body.PrepareJoin, command.DefaultQuota)
+	case *accountpb.Command_Charge:
+		return t.editAccount(body.Charge.User).applyCharge(body.Charge, command.DefaultQuota)
+	case *accountpb.Command_SetQuota:
+		return t.editAccount(body.SetQuota.User).setQuota(body.SetQuota, command.DefaultQuota)
 	case *accountpb.Command_Reports:
 		for _, report := range body.Reports.Reports {
 			t.editAccount(report.User).applyReport(report)

@@ -11,12 +11,7 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-const (
-	// MaxGroups bounds the leaves and open intents of an account, and so the work of a revocation.
-	MaxGroups = 32768
-
-	maxAttemptsPerKeyPackage = 8
-)
+const maxAttemptsPerKeyPackage = 8
 
 func buildIntentKey(user string, attempt *servicepb.JoinAttempt) []byte {
 	key := binary.BigEndian.AppendUint64(tableIntent.buildUserKey(user, attempt.GetGroupId()), attempt.GetEpoch())
@@ -31,10 +26,11 @@ type joinPlan struct {
 }
 
 // prepareJoins enforces I5: it records an intent for every join, or for none.
-func (t *transaction) prepareJoins(joins []*servicepb.PrepareJoin) error {
+func (t *transaction) prepareJoins(request *servicepb.PrepareJoinRequest, defaults *servicepb.Quota) error {
+	joins := request.Joins
 	plans := make([]joinPlan, len(joins))
 	for index, join := range joins {
-		if err := t.editAccount(join.Attempt.GetUser()).checkJoin(join, &plans[index]); err != nil {
+		if err := t.editAccount(join.Attempt.GetUser()).checkJoin(join, request.Inviter, &plans[index]); err != nil {
 			err.User = join.Attempt.GetUser()
 			t.result.BlockingAttempts = t.listBlockingAttempts(joins)
 			return err
@@ -43,16 +39,19 @@ func (t *transaction) prepareJoins(joins []*servicepb.PrepareJoin) error {
 	if len(t.editors) != len(joins) {
 		return newInvalidError("%d joins name only %d users", len(joins), len(t.editors))
 	}
+	if err := t.chargeCreation(joins, defaults); err != nil {
+		return err
+	}
 	for index, join := range joins {
 		if !plans[index].isRetry {
-			t.editAccount(join.Attempt.User).recordIntent(join, plans[index].singleUse)
+			t.editAccount(join.Attempt.User).recordIntent(join, request.Inviter, plans[index].singleUse)
 		}
 	}
 	return nil
 }
 
 // checkJoin checks staleness before it recognises a retry, so a revocation refuses retries too.
-func (e *editor) checkJoin(join *servicepb.PrepareJoin, plan *joinPlan) *korvelv1.Error {
+func (e *editor) checkJoin(join *servicepb.PrepareJoin, inviter *servicepb.Inviter, plan *joinPlan) *korvelv1.Error {
 	code := korvelv1.Error_STALE_CREDENTIAL
 	if len(join.KeyPackageRef) > 0 {
 		code = korvelv1.Error_KEY_PACKAGE_REJECTED
@@ -71,10 +70,10 @@ func (e *editor) checkJoin(join *servicepb.PrepareJoin, plan *joinPlan) *korvelv
 	} else {
 		plan.isRetry = e.getIntent(join.Attempt) != nil
 	}
-	if !plan.isRetry && CountAll(e.Leaves)+CountAll(e.Intents) >= MaxGroups && !isMember(e.getMembership(join.Attempt.GroupId).GetMembership()) {
-		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "user %q has reached the limit of %d groups", e.user, MaxGroups)
+	if plan.isRetry {
+		return nil
 	}
-	return nil
+	return e.checkFreeSlot(join, inviter)
 }
 
 // checkKeyPackage returns why the join cannot use its package, or an empty string.
@@ -138,8 +137,9 @@ func (e *editor) getIntent(attempt *servicepb.JoinAttempt) *accountpb.Intent {
 	return getRow[accountpb.Intent](e.store, buildIntentKey(e.user, attempt))
 }
 
-func (e *editor) recordIntent(join *servicepb.PrepareJoin, row *accountpb.KeyPackageRow) {
-	intent := &accountpb.Intent{Join: join}
+func (e *editor) recordIntent(join *servicepb.PrepareJoin, inviter *servicepb.Inviter, row *accountpb.KeyPackageRow) {
+	intent := &accountpb.Intent{Join: join, SlotHolder: e.selectSlotHolder(join, inviter)}
+	e.adjustHeldSlots(intent.SlotHolder, 1)
 	if row != nil {
 		intent.MembershipSequence = e.getMembership(join.Attempt.GroupId).GetMembership().GetSequence()
 		row.Attempts = append(row.Attempts, join.Attempt)
@@ -154,6 +154,7 @@ func (e *editor) recordIntent(join *servicepb.PrepareJoin, row *accountpb.KeyPac
 func (e *editor) closeIntent(intent *accountpb.Intent, membership *korvelv1.Membership) {
 	join := intent.Join
 	e.store.Delete(buildIntentKey(e.user, join.Attempt))
+	e.adjustHeldSlots(intent.SlotHolder, -1)
 	e.Intents, e.isModified = adjustBucket(e.Intents, join.RevocationCount, -1), true
 	if join.RevocationCount < e.RevocationCount {
 		e.markVisibleChange()

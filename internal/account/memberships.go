@@ -45,12 +45,14 @@ func (e *editor) applyReport(report *servicepb.MembershipReport) {
 	if membership := report.Membership; membership != nil {
 		// By I5, a report about a group with no entry and no intent predates an expired tombstone.
 		row, origin := e.getMembership(membership.GroupId), intent
-		if row == nil && origin == nil {
+		if origin == nil && !isMember(row.GetMembership()) {
 			origin = e.findIntentInGroup(membership.GroupId)
 		}
 		if row != nil && isNewer(membership, row.Membership) || row == nil && origin != nil {
-			membership.CreatorTag = origin.GetJoin().GetCreatorTag()
-			e.replaceMembership(row, membership)
+			e.replaceMembership(row, membership, origin)
+		}
+		if report.IsLeaving {
+			e.freeSlot(membership)
 		}
 	}
 	if intent != nil {
@@ -67,15 +69,17 @@ func (e *editor) findIntentInGroup(groupID []byte) (found *accountpb.Intent) {
 	return found
 }
 
-func (e *editor) replaceMembership(previousRow *accountpb.MembershipRow, next *korvelv1.Membership) {
+// replaceMembership takes the intent that led to next as origin, if there is one.
+func (e *editor) replaceMembership(previousRow *accountpb.MembershipRow, next *korvelv1.Membership, origin *accountpb.Intent) {
 	if previousRow != nil {
 		e.deleteRow(tableChange, encodeUint64(previousRow.Version))
 	}
 	e.MembershipVersion = max(e.MembershipVersion, e.getRollbackStart()) + 1
 	next.Incarnation = korvelv1.GetIncarnation(e.MembershipVersion)
-	next.CreatorTag = cmp.Or(previousRow.GetMembership().GetCreatorTag(), next.CreatorTag)
+	next.CreatorTag = cmp.Or(previousRow.GetMembership().GetCreatorTag(), origin.GetJoin().GetCreatorTag())
 	e.change.Memberships = append(e.change.Memberships, next)
 	row := &accountpb.MembershipRow{Membership: next, Version: e.MembershipVersion}
+	e.transferSlot(previousRow, row, origin)
 	if previousRow.GetIsCountedAsEvicted() {
 		e.EvictedGroupCount--
 	}

@@ -86,7 +86,7 @@ func (e *editor) restoreMembership(report *servicepb.MembershipReport) {
 	next := report.Membership
 	row := e.getMembership(next.GroupId)
 	if row != nil && isNewer(next, row.Membership) || row == nil && next.State != korvelv1.Membership_REMOVED {
-		e.replaceMembership(row, next)
+		e.replaceMembership(row, next, nil)
 	}
 	// The group proves that the ledger lacks a revocation or the account's creation.
 	if report.KnownRevocationCount > e.RevocationCount || e.HeadSequence == 0 && e.MembershipVersion > 0 {
@@ -157,9 +157,9 @@ func (e *editor) restoreIndex(step *servicepb.RestoreStep) {
 		entry := row.Membership
 		isUnreported := step.IsGroupShardRolledBack[servicepb.LocateGroup(layout, entry.GroupId).Index()] && entry.Sequence < start
 		if isUnreported && entry.State != korvelv1.Membership_REMOVED {
-			e.replaceMembership(row, &korvelv1.Membership{GroupId: entry.GroupId, State: korvelv1.Membership_REMOVED, Sequence: start})
+			e.replaceMembership(row, &korvelv1.Membership{GroupId: entry.GroupId, State: korvelv1.Membership_REMOVED, Sequence: start}, nil)
 		} else if row.Version < e.getRollbackStart() {
-			e.replaceMembership(row, entry.CloneVT())
+			e.replaceMembership(row, entry.CloneVT(), nil)
 		}
 	}
 }

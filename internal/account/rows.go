@@ -43,6 +43,8 @@ const (
 	tableKeyPackage  table = 'k' // KeyPackageRef: KeyPackageRow
 	tablePool        table = 'p' // pool index: KeyPackageRef
 	tableClaim       table = 'c' // digest of claimer and claim ID: KeyPackageRef
+	tableQuota       table = 'q' // QuotaRow
+	tableHeldSlots   table = 's' // inviter: number of rows with that slot_holder
 )
 
 func (t table) buildKey(suffix []byte) []byte { return append([]byte{byte(t)}, suffix...) }

@@ -21,6 +21,7 @@ var (
 	ErrAlreadyMember      = errors.New("device: already a member of the group")
 	ErrKeyPackageRejected = errors.New("device: KeyPackage is stale, unknown or already used")
 	ErrNoKeyPackage       = errors.New("device: no KeyPackage is available")
+	ErrQuotaExceeded      = errors.New("device: the quota of memberships is exceeded")
 	ErrInvalidArgument    = errors.New("device: invalid argument")
 	ErrUnknownLinkCode    = errors.New("device: no linking device matches the code")
 	// ErrStorage reports a failed store operation or invalid stored data. A failed write stops the
@@ -33,6 +34,7 @@ var errInvalidResponse = errors.New("device: invalid response from the service")
 
 var errorsByCode = map[korvelv1.Error_Code]error{
 	korvelv1.Error_INVALID_ARGUMENT:     ErrInvalidArgument,
+	korvelv1.Error_QUOTA_EXCEEDED:       ErrQuotaExceeded,
 	korvelv1.Error_TOO_LARGE:            ErrInvalidArgument,
 	korvelv1.Error_DEVICE_REVOKED:       ErrRevoked,
 	korvelv1.Error_ACCOUNT_DEACTIVATED:  ErrDeactivated,

@@ -87,6 +87,7 @@ type Gateway struct {
 
 	// inactiveSessions holds the sessions of unenrolled keys, which anybody can create.
 	inactiveSessions *lru.Cache[*session, struct{}]
+	meters           *lru.Cache[meterKey, *byteMeter]
 
 	generation     atomic.Pointer[connectionGeneration]
 	isDraining     atomic.Bool
@@ -110,6 +111,7 @@ func Start(config Config) *Gateway {
 	})
 	g.metrics, g.chunks, g.flusher = newMetrics(), newChunkCache(), newFlusher()
 	g.inactiveSessions, _ = lru.NewWithEvict(int(g.limits.MaxSessions/inactiveSessionDivisor)+1, g.displaceSession) // The size is positive.
+	g.meters, _ = lru.New[meterKey, *byteMeter](maxByteMeters)
 	g.generation.Store(newConnectionGeneration())
 	for _, id := range g.layout.ListShards(shard.KindAccount) {
 		l := &lease{gateway: g, id: id, wake: make(wakeSignal, 1), sessions: map[string][]*session{}}

@@ -45,6 +45,8 @@ type requestKind struct {
 	outlivesSession bool
 	// isChunked marks a response whose large fields other devices read too.
 	isChunked bool
+	// isStored marks a request whose bytes count towards the user's quota, unless it belongs to a revocation.
+	isStored bool
 	// flowKind applies unless the request belongs to a revocation.
 	flowKind flowcontrol.Kind
 }
@@ -59,20 +61,20 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "request_link", destination: destinationOwnAccount, allowsInactive: true},
 	{name: "get_link", destination: destinationOwnAccount, flowKind: flowcontrol.LongPoll, allowsInactive: true},
 	{name: "inner_commit", destination: destinationOwnAccount, maxBytes: linkRequestBytes, hasPriority: true},
-	{name: "inner_message", destination: destinationOwnAccount, maxBytes: largeRequestBytes},
+	{name: "inner_message", destination: destinationOwnAccount, maxBytes: largeRequestBytes, isStored: true},
 	{name: "get_inner_group", destination: destinationOwnAccount, hasPriority: true},
 	{name: "sync_account", destination: destinationOwnAccount, hasPriority: true},
 	{name: "revoke", destination: destinationOwnAccount, maxBytes: mediumRequestBytes, hasPriority: true, outlivesSession: true},
 	{name: "get_revocation", destination: destinationOwnAccount, hasPriority: true},
 	{name: "list_devices", destination: destinationOwnAccount, hasPriority: true},
 	{name: "reserve_generations", destination: destinationOwnAccount},
-	{name: "upload_key_packages", destination: destinationOwnAccount, maxBytes: mediumRequestBytes},
+	{name: "upload_key_packages", destination: destinationOwnAccount, maxBytes: mediumRequestBytes, isStored: true},
 	{name: "claim_key_package", destination: destinationClaimedAccount},
 	{name: "count_key_packages", destination: destinationOwnAccount},
 
-	{name: "send", flowKind: flowcontrol.Message, destination: destinationGroup, maxBytes: messageRequestBytes, outlivesSession: true},
-	{name: "commit", flowKind: flowcontrol.Commit, destination: destinationGroup, isChunked: true, maxBytes: largeRequestBytes},
-	{name: "create_group", destination: destinationGroup},
+	{name: "send", flowKind: flowcontrol.Message, destination: destinationGroup, maxBytes: messageRequestBytes, outlivesSession: true, isStored: true},
+	{name: "commit", flowKind: flowcontrol.Commit, destination: destinationGroup, isChunked: true, maxBytes: largeRequestBytes, isStored: true},
+	{name: "create_group", destination: destinationGroup, isStored: true},
 	{name: "propose_update", destination: destinationGroup, isChunked: true},
 	{name: "fetch", destination: destinationGroup, isChunked: true, flowKind: flowcontrol.Read},
 	{name: "get_join", destination: destinationGroup, isChunked: true, flowKind: flowcontrol.Read},
@@ -82,7 +84,7 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "cancel_rejoin", destination: destinationGroup},
 	{name: "lease_repair", destination: destinationGroup},
 	{name: "await_unseal", destination: destinationGroup, flowKind: flowcontrol.LongPoll},
-	{name: "deposit_escrow", destination: destinationGroup, maxBytes: largeRequestBytes},
+	{name: "deposit_escrow", destination: destinationGroup, maxBytes: largeRequestBytes, isStored: true},
 	{name: "get_escrow", destination: destinationGroup, flowKind: flowcontrol.Read},
 })
 

@@ -32,6 +32,8 @@ type forwardedCall struct {
 	span    *tracing.Span
 	encoded []byte
 	finish  func(responseBytes int)
+	// meteredBytes is what the request adds to its session's byteMeter if it is served.
+	meteredBytes int
 	// isServed means that the shard replied with something other than an error.
 	isServed bool
 }
@@ -70,6 +72,9 @@ func (s *session) forwardRequest(r request, finish func(responseBytes int)) *kor
 	})
 	if refusal != nil {
 		return refusal
+	}
+	if r.kind.isStored && flowKind != flowcontrol.Revocation {
+		call.meteredBytes = len(r.encoded)
 	}
 	// Copying the request releases its frame. The caller is appended once it is authenticated.
 	call.encoded = wirefield.AppendMessage(make([]byte, 0, len(r.encoded)+len(s.user)+64), fieldDeviceRequest, r.encoded, nil)
@@ -133,6 +138,8 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 	s := c.session
 	if refusal == nil && !s.isActive.Load() && !c.kind.allowsInactive {
 		refusal = errDeviceInactive
+	} else if refusal == nil && c.meteredBytes > 0 {
+		refusal = s.getMeter().checkQuota()
 	}
 	if refusal != nil {
 		c.fail(refusal)
@@ -168,6 +175,9 @@ func (c *forwardedCall) receiveReply(response []byte, err error) {
 
 func (c *forwardedCall) handleReply(response []byte, err error) {
 	c.isServed = err == nil && !findEncodedField(response, fieldResponseError).isBytes
+	if c.isServed && c.meteredBytes > 0 {
+		c.session.getMeter().addBytes(c.session.connection.gateway, c.meteredBytes)
+	}
 	if c.kind.hasPriority {
 		c.session.observeResponse(response)
 	}

@@ -38,6 +38,7 @@ type session struct {
 	revocationCount atomic.Uint64
 	priorityExpiry  atomic.Int64 // in readClock time; 0 if no revocation is pending
 	usage           flowcontrol.Usage
+	meter           atomic.Pointer[byteMeter] // nil until getMeter
 
 	mutex   sync.Mutex
 	waiters []func(*korvelv1.Error) // pipelined behind the authentication

@@ -235,6 +235,9 @@ func (a *Admission) addChanges(summary *mls.CommitSummary) {
 			a.removedByService[removed.User] = proposedByService[change.Index]
 		}
 	}
+	for _, join := range a.Joins {
+		join.IsInvitation = len(join.KeyPackageRef) > 0 && additions[join.Attempt.User].IsNewLeaf
+	}
 }
 
 func (a *Admission) addChange(user string, state korvelv1.Membership_State, revocationCount uint64) *grouppb.MemberChange {

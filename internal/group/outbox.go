@@ -23,6 +23,13 @@ func buildReport(id ID, user string, member *grouppb.Member) *servicepb.Membersh
 	return report
 }
 
+// BuildLeaveReport tells the account of user, whose row is member, that the user has asked to leave.
+func BuildLeaveReport(id ID, user string, member *grouppb.Member) *servicepb.MembershipReport {
+	report := buildReport(id, user, member)
+	report.IsLeaving = true
+	return report
+}
+
 // queueReports stores all reports of the command as one outbox row.
 func (t *transaction) queueReports(reports ...*servicepb.MembershipReport) {
 	if len(reports) == 0 {

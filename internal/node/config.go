@@ -40,6 +40,7 @@ type Config struct {
 	SignIn  SignInConfig   `toml:"sign_in"`
 	Service ServiceConfig  `toml:"service,omitempty"`
 	Limits  gateway.Limits `toml:"limits,omitempty"`
+	Quotas  QuotaConfig    `toml:"quotas,omitempty"`
 	Storage StorageConfig  `toml:"storage,omitempty"`
 	Tracing TracingConfig  `toml:"tracing,omitempty"`
 	Cluster ClusterConfig  `toml:"cluster"`

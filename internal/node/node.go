@@ -195,7 +195,7 @@ func (c *Config) BuildClusterConfig() cluster.Config {
 func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 	publisher, policy := &push.Publisher{}, n.config.Service
 	accounts := accountservice.Config{
-		Issuer: &n.secrets, KeySet: &n.secrets, SignIn: n.signIn,
+		Issuer: &n.secrets, KeySet: &n.secrets, SignIn: n.signIn, DefaultQuota: n.config.buildDefaultQuota(),
 		PublishUpdate: publisher.PublishAccountUpdate, IsOnline: publisher.IsOnline,
 		GetPresence: publisher.GetPresence, SiblingTimeout: policy.SiblingTimeout.Duration,
 		EvictionDelay: policy.EvictionDelay.Duration, Metrics: n.accountMetrics, Logger: n.logger,

@@ -274,7 +274,9 @@ type PrepareJoin struct {
 	// The revocation count in the joining leaf's credential.
 	RevocationCount uint64 `protobuf:"varint,3,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	// For a creation: as in korvel.v1.Membership.
-	CreatorTag    uint32 `protobuf:"fixed32,10,opt,name=creator_tag,json=creatorTag,proto3" json:"creator_tag,omitempty"`
+	CreatorTag uint32 `protobuf:"fixed32,10,opt,name=creator_tag,json=creatorTag,proto3" json:"creator_tag,omitempty"`
+	// Another user adds a user who has no leaf in the group.
+	IsInvitation  bool `protobuf:"varint,11,opt,name=is_invitation,json=isInvitation,proto3" json:"is_invitation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,10 +339,19 @@ func (x *PrepareJoin) GetCreatorTag() uint32 {
 	return 0
 }
 
+func (x *PrepareJoin) GetIsInvitation() bool {
+	if x != nil {
+		return x.IsInvitation
+	}
+	return false
+}
+
 // PrepareJoinRequest holds joins whose users share an account shard.
 type PrepareJoinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Joins         []*PrepareJoin         `protobuf:"bytes,1,rep,name=joins,proto3" json:"joins,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Joins []*PrepareJoin         `protobuf:"bytes,1,rep,name=joins,proto3" json:"joins,omitempty"`
+	// Set if a join is an invitation.
+	Inviter       *Inviter `protobuf:"bytes,2,opt,name=inviter,proto3" json:"inviter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +389,13 @@ func (*PrepareJoinRequest) Descriptor() ([]byte, []int) {
 func (x *PrepareJoinRequest) GetJoins() []*PrepareJoin {
 	if x != nil {
 		return x.Joins
+	}
+	return nil
+}
+
+func (x *PrepareJoinRequest) GetInviter() *Inviter {
+	if x != nil {
+		return x.Inviter
 	}
 	return nil
 }
@@ -434,6 +452,8 @@ type MembershipReport struct {
 	Membership *v1.Membership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The attempt that is now applied or barred, if any.
 	ClosedAttempt *JoinAttempt `protobuf:"bytes,3,opt,name=closed_attempt,json=closedAttempt,proto3" json:"closed_attempt,omitempty"`
+	// The user has asked to leave.
+	IsLeaving bool `protobuf:"varint,10,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	// In a restore: the highest revocation count of user that the group's shard has seen.
 	KnownRevocationCount uint64 `protobuf:"varint,15,opt,name=known_revocation_count,json=knownRevocationCount,proto3" json:"known_revocation_count,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -489,6 +509,13 @@ func (x *MembershipReport) GetClosedAttempt() *JoinAttempt {
 		return x.ClosedAttempt
 	}
 	return nil
+}
+
+func (x *MembershipReport) GetIsLeaving() bool {
+	if x != nil {
+		return x.IsLeaving
+	}
+	return false
 }
 
 func (x *MembershipReport) GetKnownRevocationCount() uint64 {
@@ -1531,7 +1558,7 @@ var File_internal_servicepb_service_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\n" +
-	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\x8c\x01\n" +
+	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1einternal/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\x8c\x01\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -1546,24 +1573,29 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vcommit_hash\x18\x04 \x01(\fR\n" +
-	"commitHash\"\xb8\x01\n" +
+	"commitHash\"\xdd\x01\n" +
 	"\vPrepareJoin\x125\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1b.korvel.service.JoinAttemptR\aattempt\x12&\n" +
 	"\x0fkey_package_ref\x18\x02 \x01(\fR\rkeyPackageRef\x12)\n" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12\x1f\n" +
 	"\vcreator_tag\x18\n" +
 	" \x01(\aR\n" +
-	"creatorTag\"G\n" +
+	"creatorTag\x12#\n" +
+	"\ris_invitation\x18\v \x01(\bR\fisInvitation\"z\n" +
 	"\x12PrepareJoinRequest\x121\n" +
-	"\x05joins\x18\x01 \x03(\v2\x1b.korvel.service.PrepareJoinR\x05joins\"=\n" +
+	"\x05joins\x18\x01 \x03(\v2\x1b.korvel.service.PrepareJoinR\x05joins\x121\n" +
+	"\ainviter\x18\x02 \x01(\v2\x17.korvel.service.InviterR\ainviter\"=\n" +
 	"\x13PrepareJoinResponse\x12&\n" +
-	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xd7\x01\n" +
+	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xf6\x01\n" +
 	"\x10MembershipReport\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x125\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x15.korvel.v1.MembershipR\n" +
 	"membership\x12B\n" +
-	"\x0eclosed_attempt\x18\x03 \x01(\v2\x1b.korvel.service.JoinAttemptR\rclosedAttempt\x124\n" +
+	"\x0eclosed_attempt\x18\x03 \x01(\v2\x1b.korvel.service.JoinAttemptR\rclosedAttempt\x12\x1d\n" +
+	"\n" +
+	"is_leaving\x18\n" +
+	" \x01(\bR\tisLeaving\x124\n" +
 	"\x16known_revocation_count\x18\x0f \x01(\x04R\x14knownRevocationCount\"O\n" +
 	"\x11MembershipReports\x12:\n" +
 	"\areports\x18\x01 \x03(\v2 .korvel.service.MembershipReportR\areports\"M\n" +
@@ -1686,34 +1718,36 @@ var file_internal_servicepb_service_proto_goTypes = []any{
 	(*ChunkedResponse)(nil),       // 23: korvel.service.ChunkedResponse
 	(*Chunk)(nil),                 // 24: korvel.service.Chunk
 	(*v1.Request)(nil),            // 25: korvel.v1.Request
-	(*v1.Error)(nil),              // 26: korvel.v1.Error
-	(*v1.Membership)(nil),         // 27: korvel.v1.Membership
-	(*v1.Record)(nil),             // 28: korvel.v1.Record
-	(v1.Device_State)(0),          // 29: korvel.v1.Device.State
-	(*v1.AccountUpdate)(nil),      // 30: korvel.v1.AccountUpdate
+	(*Inviter)(nil),               // 26: korvel.service.Inviter
+	(*v1.Error)(nil),              // 27: korvel.v1.Error
+	(*v1.Membership)(nil),         // 28: korvel.v1.Membership
+	(*v1.Record)(nil),             // 29: korvel.v1.Record
+	(v1.Device_State)(0),          // 30: korvel.v1.Device.State
+	(*v1.AccountUpdate)(nil),      // 31: korvel.v1.AccountUpdate
 }
 var file_internal_servicepb_service_proto_depIdxs = []int32{
 	1,  // 0: korvel.service.DeviceRequest.caller:type_name -> korvel.service.Caller
 	25, // 1: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
 	3,  // 2: korvel.service.PrepareJoin.attempt:type_name -> korvel.service.JoinAttempt
 	4,  // 3: korvel.service.PrepareJoinRequest.joins:type_name -> korvel.service.PrepareJoin
-	26, // 4: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
-	27, // 5: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
-	3,  // 6: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
-	7,  // 7: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
-	3,  // 8: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
-	0,  // 9: korvel.service.ExpediteResponse.verdicts:type_name -> korvel.service.ExpediteResponse.Verdict
-	28, // 10: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
-	16, // 11: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
-	26, // 12: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
-	29, // 13: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
-	30, // 14: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
-	24, // 15: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	26, // 4: korvel.service.PrepareJoinRequest.inviter:type_name -> korvel.service.Inviter
+	27, // 5: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
+	28, // 6: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
+	3,  // 7: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
+	7,  // 8: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
+	3,  // 9: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
+	0,  // 10: korvel.service.ExpediteResponse.verdicts:type_name -> korvel.service.ExpediteResponse.Verdict
+	29, // 11: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
+	16, // 12: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
+	27, // 13: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
+	30, // 14: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
+	31, // 15: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
+	24, // 16: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_service_proto_init() }
@@ -1721,6 +1755,7 @@ func file_internal_servicepb_service_proto_init() {
 	if File_internal_servicepb_service_proto != nil {
 		return
 	}
+	file_internal_servicepb_quota_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -105,6 +105,7 @@ func (m *PrepareJoin) CloneVT() *PrepareJoin {
 	r.Attempt = m.Attempt.CloneVT()
 	r.RevocationCount = m.RevocationCount
 	r.CreatorTag = m.CreatorTag
+	r.IsInvitation = m.IsInvitation
 	if rhs := m.KeyPackageRef; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -126,6 +127,7 @@ func (m *PrepareJoinRequest) CloneVT() *PrepareJoinRequest {
 		return (*PrepareJoinRequest)(nil)
 	}
 	r := new(PrepareJoinRequest)
+	r.Inviter = m.Inviter.CloneVT()
 	if rhs := m.Joins; rhs != nil {
 		tmpContainer := make([]*PrepareJoin, len(rhs))
 		for k, v := range rhs {
@@ -174,6 +176,7 @@ func (m *MembershipReport) CloneVT() *MembershipReport {
 	r := new(MembershipReport)
 	r.User = m.User
 	r.ClosedAttempt = m.ClosedAttempt.CloneVT()
+	r.IsLeaving = m.IsLeaving
 	r.KnownRevocationCount = m.KnownRevocationCount
 	if rhs := m.Membership; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Membership }); ok {
@@ -868,6 +871,16 @@ func (m *PrepareJoin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsInvitation {
+		i--
+		if m.IsInvitation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.CreatorTag != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.CreatorTag))
@@ -928,6 +941,16 @@ func (m *PrepareJoinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Inviter != nil {
+		size, err := m.Inviter.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
 	}
 	if len(m.Joins) > 0 {
 		for iNdEx := len(m.Joins) - 1; iNdEx >= 0; iNdEx-- {
@@ -1033,6 +1056,16 @@ func (m *MembershipReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownRevocationCount))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.IsLeaving {
+		i--
+		if m.IsLeaving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ClosedAttempt != nil {
 		size, err := m.ClosedAttempt.MarshalToSizedBufferVT(dAtA[:i])
@@ -2223,6 +2256,9 @@ func (m *PrepareJoin) SizeVT() (n int) {
 	if m.CreatorTag != 0 {
 		n += 5
 	}
+	if m.IsInvitation {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2238,6 +2274,10 @@ func (m *PrepareJoinRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Inviter != nil {
+		l = m.Inviter.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2286,6 +2326,9 @@ func (m *MembershipReport) SizeVT() (n int) {
 	if m.ClosedAttempt != nil {
 		l = m.ClosedAttempt.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsLeaving {
+		n += 2
 	}
 	if m.KnownRevocationCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownRevocationCount))
@@ -3300,6 +3343,26 @@ func (m *PrepareJoin) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CreatorTag = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInvitation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInvitation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3382,6 +3445,42 @@ func (m *PrepareJoinRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Joins = append(m.Joins, &PrepareJoin{})
 			if err := m.Joins[len(m.Joins)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inviter", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Inviter == nil {
+				m.Inviter = &Inviter{}
+			}
+			if err := m.Inviter.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3643,6 +3742,26 @@ func (m *MembershipReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaving = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KnownRevocationCount", wireType)

@@ -153,6 +153,8 @@ type Account struct {
 	Seals []*SealProgress `protobuf:"bytes,23,rep,name=seals,proto3" json:"seals,omitempty"`
 	// The number of MembershipRows with is_counted_as_evicted.
 	EvictedGroupCount uint32 `protobuf:"varint,24,opt,name=evicted_group_count,json=evictedGroupCount,proto3" json:"evicted_group_count,omitempty"`
+	// The number of MembershipRows with is_leaving.
+	LeavingGroupCount uint32 `protobuf:"varint,42,opt,name=leaving_group_count,json=leavingGroupCount,proto3" json:"leaving_group_count,omitempty"`
 	// A rollback has lost the generation counters and used KeyPackages of lower credential epochs.
 	MinCredentialEpoch uint64 `protobuf:"varint,50,opt,name=min_credential_epoch,json=minCredentialEpoch,proto3" json:"min_credential_epoch,omitempty"`
 	// The time at which a restore last reopened a revocation.
@@ -371,6 +373,13 @@ func (x *Account) GetSeals() []*SealProgress {
 func (x *Account) GetEvictedGroupCount() uint32 {
 	if x != nil {
 		return x.EvictedGroupCount
+	}
+	return 0
+}
+
+func (x *Account) GetLeavingGroupCount() uint32 {
+	if x != nil {
+		return x.LeavingGroupCount
 	}
 	return 0
 }
@@ -682,8 +691,12 @@ type MembershipRow struct {
 	Version    uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Set with the state EVICTED, except by format version 1, whose evictions have no escrow.
 	IsCountedAsEvicted bool `protobuf:"varint,3,opt,name=is_counted_as_evicted,json=isCountedAsEvicted,proto3" json:"is_counted_as_evicted,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The inviter to whom the leaf's slot is attributed, if any.
+	SlotHolder string `protobuf:"bytes,10,opt,name=slot_holder,json=slotHolder,proto3" json:"slot_holder,omitempty"`
+	// The user has asked to leave, so the leaf takes no slot.
+	IsLeaving     bool `protobuf:"varint,11,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MembershipRow) Reset() {
@@ -737,13 +750,29 @@ func (x *MembershipRow) GetIsCountedAsEvicted() bool {
 	return false
 }
 
+func (x *MembershipRow) GetSlotHolder() string {
+	if x != nil {
+		return x.SlotHolder
+	}
+	return ""
+}
+
+func (x *MembershipRow) GetIsLeaving() bool {
+	if x != nil {
+		return x.IsLeaving
+	}
+	return false
+}
+
 type Intent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Join  *servicepb.PrepareJoin `protobuf:"bytes,1,opt,name=join,proto3" json:"join,omitempty"`
 	// The sequence of the group's index entry when the intent was recorded.
 	MembershipSequence uint64 `protobuf:"varint,2,opt,name=membership_sequence,json=membershipSequence,proto3" json:"membership_sequence,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in MembershipRow.
+	SlotHolder    string `protobuf:"bytes,3,opt,name=slot_holder,json=slotHolder,proto3" json:"slot_holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
@@ -790,6 +819,91 @@ func (x *Intent) GetMembershipSequence() uint64 {
 	return 0
 }
 
+func (x *Intent) GetSlotHolder() string {
+	if x != nil {
+		return x.SlotHolder
+	}
+	return ""
+}
+
+type QuotaRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero selects the command's default_quota.
+	BytesPerDay       uint64 `protobuf:"varint,1,opt,name=bytes_per_day,json=bytesPerDay,proto3" json:"bytes_per_day,omitempty"`
+	MembershipsPerDay uint64 `protobuf:"varint,2,opt,name=memberships_per_day,json=membershipsPerDay,proto3" json:"memberships_per_day,omitempty"`
+	// The times at which the whole quotas are available again.
+	BytesFullUnixNs       int64    `protobuf:"varint,3,opt,name=bytes_full_unix_ns,json=bytesFullUnixNs,proto3" json:"bytes_full_unix_ns,omitempty"`
+	MembershipsFullUnixNs int64    `protobuf:"varint,4,opt,name=memberships_full_unix_ns,json=membershipsFullUnixNs,proto3" json:"memberships_full_unix_ns,omitempty"`
+	RecentChargeIds       [][]byte `protobuf:"bytes,5,rep,name=recent_charge_ids,json=recentChargeIds,proto3" json:"recent_charge_ids,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *QuotaRow) Reset() {
+	*x = QuotaRow{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaRow) ProtoMessage() {}
+
+func (x *QuotaRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaRow.ProtoReflect.Descriptor instead.
+func (*QuotaRow) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *QuotaRow) GetBytesPerDay() uint64 {
+	if x != nil {
+		return x.BytesPerDay
+	}
+	return 0
+}
+
+func (x *QuotaRow) GetMembershipsPerDay() uint64 {
+	if x != nil {
+		return x.MembershipsPerDay
+	}
+	return 0
+}
+
+func (x *QuotaRow) GetBytesFullUnixNs() int64 {
+	if x != nil {
+		return x.BytesFullUnixNs
+	}
+	return 0
+}
+
+func (x *QuotaRow) GetMembershipsFullUnixNs() int64 {
+	if x != nil {
+		return x.MembershipsFullUnixNs
+	}
+	return 0
+}
+
+func (x *QuotaRow) GetRecentChargeIds() [][]byte {
+	if x != nil {
+		return x.RecentChargeIds
+	}
+	return nil
+}
+
 type KeyPackageRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty once a single-use package is used.
@@ -807,7 +921,7 @@ type KeyPackageRow struct {
 
 func (x *KeyPackageRow) Reset() {
 	*x = KeyPackageRow{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +933,7 @@ func (x *KeyPackageRow) String() string {
 func (*KeyPackageRow) ProtoMessage() {}
 
 func (x *KeyPackageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +946,7 @@ func (x *KeyPackageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPackageRow.ProtoReflect.Descriptor instead.
 func (*KeyPackageRow) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{9}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyPackageRow) GetKeyPackage() []byte {
@@ -891,7 +1005,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1017,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1030,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{10}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Expiry) GetUser() string {
@@ -960,6 +1074,8 @@ type Command struct {
 	// The leader's wall clock. It labels entries and drives expiry; safety does not depend on it.
 	UnixMs int64             `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	Caller *servicepb.Caller `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The leader's setting, in the commands that use quotas.
+	DefaultQuota *servicepb.Quota `protobuf:"bytes,40,opt,name=default_quota,json=defaultQuota,proto3" json:"default_quota,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Command_Enrol
@@ -980,6 +1096,8 @@ type Command struct {
 	//	*Command_Restore
 	//	*Command_Replay
 	//	*Command_RecordSeal
+	//	*Command_Charge
+	//	*Command_SetQuota
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -987,7 +1105,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1117,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1130,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{11}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Command) GetFormatVersion() uint32 {
@@ -1032,6 +1150,13 @@ func (x *Command) GetUnixMs() int64 {
 func (x *Command) GetCaller() *servicepb.Caller {
 	if x != nil {
 		return x.Caller
+	}
+	return nil
+}
+
+func (x *Command) GetDefaultQuota() *servicepb.Quota {
+	if x != nil {
+		return x.DefaultQuota
 	}
 	return nil
 }
@@ -1205,6 +1330,24 @@ func (x *Command) GetRecordSeal() *SealProgress {
 	return nil
 }
 
+func (x *Command) GetCharge() *servicepb.ChargeRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Charge); ok {
+			return x.Charge
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetQuota() *servicepb.SetQuotaRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Command_SetQuota); ok {
+			return x.SetQuota
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -1281,6 +1424,14 @@ type Command_RecordSeal struct {
 	RecordSeal *SealProgress `protobuf:"bytes,19,opt,name=record_seal,json=recordSeal,proto3,oneof"`
 }
 
+type Command_Charge struct {
+	Charge *servicepb.ChargeRequest `protobuf:"bytes,41,opt,name=charge,proto3,oneof"`
+}
+
+type Command_SetQuota struct {
+	SetQuota *servicepb.SetQuotaRequest `protobuf:"bytes,42,opt,name=set_quota,json=setQuota,proto3,oneof"`
+}
+
 func (*Command_Enrol) isCommand_Body() {}
 
 func (*Command_RequestLink) isCommand_Body() {}
@@ -1317,6 +1468,10 @@ func (*Command_Replay) isCommand_Body() {}
 
 func (*Command_RecordSeal) isCommand_Body() {}
 
+func (*Command_Charge) isCommand_Body() {}
+
+func (*Command_SetQuota) isCommand_Body() {}
+
 // InnerTransition is an inner creation or commit that the leader has validated.
 type InnerTransition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1338,7 +1493,7 @@ type InnerTransition struct {
 
 func (x *InnerTransition) Reset() {
 	*x = InnerTransition{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1505,7 @@ func (x *InnerTransition) String() string {
 func (*InnerTransition) ProtoMessage() {}
 
 func (x *InnerTransition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1518,7 @@ func (x *InnerTransition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerTransition.ProtoReflect.Descriptor instead.
 func (*InnerTransition) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{12}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InnerTransition) GetCredentialEpoch() uint64 {
@@ -1443,7 +1598,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1610,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1623,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{13}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Enrol) GetSignInRevocationCount() uint64 {
@@ -1517,7 +1672,7 @@ type RequestLink struct {
 
 func (x *RequestLink) Reset() {
 	*x = RequestLink{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1684,7 @@ func (x *RequestLink) String() string {
 func (*RequestLink) ProtoMessage() {}
 
 func (x *RequestLink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1697,7 @@ func (x *RequestLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLink.ProtoReflect.Descriptor instead.
 func (*RequestLink) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{14}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RequestLink) GetSignInRevocationCount() uint64 {
@@ -1577,7 +1732,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1744,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1757,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{15}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Revoke) GetSignInRevocationCount() uint64 {
@@ -1634,7 +1789,7 @@ type Deactivate struct {
 
 func (x *Deactivate) Reset() {
 	*x = Deactivate{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1801,7 @@ func (x *Deactivate) String() string {
 func (*Deactivate) ProtoMessage() {}
 
 func (x *Deactivate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1814,7 @@ func (x *Deactivate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deactivate.ProtoReflect.Descriptor instead.
 func (*Deactivate) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{16}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{17}
 }
 
 type Upload struct {
@@ -1674,7 +1829,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1841,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1854,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{17}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Upload) GetUpload() []byte {
@@ -1733,7 +1888,7 @@ type ConfirmLeases struct {
 
 func (x *ConfirmLeases) Reset() {
 	*x = ConfirmLeases{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1900,7 @@ func (x *ConfirmLeases) String() string {
 func (*ConfirmLeases) ProtoMessage() {}
 
 func (x *ConfirmLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1913,7 @@ func (x *ConfirmLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLeases.ProtoReflect.Descriptor instead.
 func (*ConfirmLeases) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{18}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfirmLeases) GetCursor() uint64 {
@@ -1779,7 +1934,7 @@ type LeaseHolder struct {
 
 func (x *LeaseHolder) Reset() {
 	*x = LeaseHolder{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1946,7 @@ func (x *LeaseHolder) String() string {
 func (*LeaseHolder) ProtoMessage() {}
 
 func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1959,7 @@ func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseHolder.ProtoReflect.Descriptor instead.
 func (*LeaseHolder) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{19}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LeaseHolder) GetGatewayId() uint64 {
@@ -1832,7 +1987,7 @@ type ChangeLeaseHolders struct {
 
 func (x *ChangeLeaseHolders) Reset() {
 	*x = ChangeLeaseHolders{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1999,7 @@ func (x *ChangeLeaseHolders) String() string {
 func (*ChangeLeaseHolders) ProtoMessage() {}
 
 func (x *ChangeLeaseHolders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +2012,7 @@ func (x *ChangeLeaseHolders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLeaseHolders.ProtoReflect.Descriptor instead.
 func (*ChangeLeaseHolders) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{20}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChangeLeaseHolders) GetAdded() *LeaseHolder {
@@ -1887,7 +2042,7 @@ type RecordEviction struct {
 
 func (x *RecordEviction) Reset() {
 	*x = RecordEviction{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2054,7 @@ func (x *RecordEviction) String() string {
 func (*RecordEviction) ProtoMessage() {}
 
 func (x *RecordEviction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2067,7 @@ func (x *RecordEviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEviction.ProtoReflect.Descriptor instead.
 func (*RecordEviction) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{21}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordEviction) GetUser() string {
@@ -1944,7 +2099,7 @@ type ExpireRows struct {
 
 func (x *ExpireRows) Reset() {
 	*x = ExpireRows{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2111,7 @@ func (x *ExpireRows) String() string {
 func (*ExpireRows) ProtoMessage() {}
 
 func (x *ExpireRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2124,7 @@ func (x *ExpireRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRows.ProtoReflect.Descriptor instead.
 func (*ExpireRows) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{22}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{23}
 }
 
 // Replay is a ledger entry: a command, and the state in which it left the account of user.
@@ -1986,7 +2141,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2153,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2166,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{23}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Replay) GetUser() string {
@@ -2045,7 +2200,7 @@ type SealProgress_Shard struct {
 
 func (x *SealProgress_Shard) Reset() {
 	*x = SealProgress_Shard{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2212,7 @@ func (x *SealProgress_Shard) String() string {
 func (*SealProgress_Shard) ProtoMessage() {}
 
 func (x *SealProgress_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2252,7 @@ type Upload_Entry struct {
 
 func (x *Upload_Entry) Reset() {
 	*x = Upload_Entry{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2264,7 @@ func (x *Upload_Entry) String() string {
 func (*Upload_Entry) ProtoMessage() {}
 
 func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2277,7 @@ func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload_Entry.ProtoReflect.Descriptor instead.
 func (*Upload_Entry) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Upload_Entry) GetRef() []byte {
@@ -2143,7 +2298,7 @@ var File_internal_account_accountpb_account_proto protoreflect.FileDescriptor
 
 const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
-	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\"\xf7\x01\n" +
+	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a\x1einternal/servicepb/quota.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\"\xf7\x01\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
@@ -2152,7 +2307,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vaudit_count\x18\x04 \x01(\x04R\n" +
 	"auditCount\x12 \n" +
 	"\vincarnation\x18\x0e \x01(\x04R\vincarnation\x121\n" +
-	"\x14rollback_incarnation\x18\x0f \x01(\x04R\x13rollbackIncarnation\"\x95\n" +
+	"\x14rollback_incarnation\x18\x0f \x01(\x04R\x13rollbackIncarnation\"\xc5\n" +
 	"\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
@@ -2183,7 +2338,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x16deleted_expiry_unix_ms\x18\x15 \x01(\x03R\x13deletedExpiryUnixMs\x12?\n" +
 	"\x1clast_resort_credential_epoch\x18\x16 \x01(\x04R\x19lastResortCredentialEpoch\x122\n" +
 	"\x05seals\x18\x17 \x03(\v2\x1c.korvel.account.SealProgressR\x05seals\x12.\n" +
-	"\x13evicted_group_count\x18\x18 \x01(\rR\x11evictedGroupCount\x120\n" +
+	"\x13evicted_group_count\x18\x18 \x01(\rR\x11evictedGroupCount\x12.\n" +
+	"\x13leaving_group_count\x18* \x01(\rR\x11leavingGroupCount\x120\n" +
 	"\x14min_credential_epoch\x182 \x01(\x04R\x12minCredentialEpoch\x12(\n" +
 	"\x10reopened_unix_ms\x183 \x01(\x03R\x0ereopenedUnixMs\x124\n" +
 	"\x16skipped_sequence_count\x184 \x01(\x04R\x14skippedSequenceCount\"\xc0\x01\n" +
@@ -2209,16 +2365,29 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x12GenerationCounters\x12\x19\n" +
 	"\bepoch_id\x18\x01 \x01(\fR\aepochId\x12(\n" +
 	"\x10next_key_package\x18\x02 \x01(\rR\x0enextKeyPackage\x12$\n" +
-	"\x0enext_leaf_node\x18\x03 \x01(\rR\fnextLeafNode\"\x93\x01\n" +
+	"\x0enext_leaf_node\x18\x03 \x01(\rR\fnextLeafNode\"\xd3\x01\n" +
 	"\rMembershipRow\x125\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x15.korvel.v1.MembershipR\n" +
 	"membership\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
-	"\x15is_counted_as_evicted\x18\x03 \x01(\bR\x12isCountedAsEvicted\"j\n" +
+	"\x15is_counted_as_evicted\x18\x03 \x01(\bR\x12isCountedAsEvicted\x12\x1f\n" +
+	"\vslot_holder\x18\n" +
+	" \x01(\tR\n" +
+	"slotHolder\x12\x1d\n" +
+	"\n" +
+	"is_leaving\x18\v \x01(\bR\tisLeaving\"\x8b\x01\n" +
 	"\x06Intent\x12/\n" +
 	"\x04join\x18\x01 \x01(\v2\x1b.korvel.service.PrepareJoinR\x04join\x12/\n" +
-	"\x13membership_sequence\x18\x02 \x01(\x04R\x12membershipSequence\"\xfe\x01\n" +
+	"\x13membership_sequence\x18\x02 \x01(\x04R\x12membershipSequence\x12\x1f\n" +
+	"\vslot_holder\x18\x03 \x01(\tR\n" +
+	"slotHolder\"\xf0\x01\n" +
+	"\bQuotaRow\x12\"\n" +
+	"\rbytes_per_day\x18\x01 \x01(\x04R\vbytesPerDay\x12.\n" +
+	"\x13memberships_per_day\x18\x02 \x01(\x04R\x11membershipsPerDay\x12+\n" +
+	"\x12bytes_full_unix_ns\x18\x03 \x01(\x03R\x0fbytesFullUnixNs\x127\n" +
+	"\x18memberships_full_unix_ns\x18\x04 \x01(\x03R\x15membershipsFullUnixNs\x12*\n" +
+	"\x11recent_charge_ids\x18\x05 \x03(\fR\x0frecentChargeIds\"\xfe\x01\n" +
 	"\rKeyPackageRow\x12\x1f\n" +
 	"\vkey_package\x18\x01 \x01(\fR\n" +
 	"keyPackage\x12\x1f\n" +
@@ -2234,12 +2403,12 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vlinking_key\x18\x03 \x01(\fR\n" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
-	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\"\x93\n" +
-	"\n" +
+	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\"\xc8\v\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
-	"\x06caller\x18\x03 \x01(\v2\x16.korvel.service.CallerR\x06caller\x12-\n" +
+	"\x06caller\x18\x03 \x01(\v2\x16.korvel.service.CallerR\x06caller\x12:\n" +
+	"\rdefault_quota\x18( \x01(\v2\x15.korvel.service.QuotaR\fdefaultQuota\x12-\n" +
 	"\x05enrol\x18\x04 \x01(\v2\x15.korvel.account.EnrolH\x00R\x05enrol\x12@\n" +
 	"\frequest_link\x18\x05 \x01(\v2\x1b.korvel.account.RequestLinkH\x00R\vrequestLink\x12D\n" +
 	"\finner_commit\x18\x06 \x01(\v2\x1f.korvel.account.InnerTransitionH\x00R\vinnerCommit\x12E\n" +
@@ -2262,7 +2431,9 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\arestore\x182 \x01(\v2\x1b.korvel.service.RestoreStepH\x00R\arestore\x120\n" +
 	"\x06replay\x183 \x01(\v2\x16.korvel.account.ReplayH\x00R\x06replay\x12?\n" +
 	"\vrecord_seal\x18\x13 \x01(\v2\x1c.korvel.account.SealProgressH\x00R\n" +
-	"recordSealB\x06\n" +
+	"recordSeal\x127\n" +
+	"\x06charge\x18) \x01(\v2\x1d.korvel.service.ChargeRequestH\x00R\x06charge\x12>\n" +
+	"\tset_quota\x18* \x01(\v2\x1f.korvel.service.SetQuotaRequestH\x00R\bsetQuotaB\x06\n" +
 	"\x04body\"\xd2\x02\n" +
 	"\x0fInnerTransition\x12)\n" +
 	"\x10credential_epoch\x18\x01 \x01(\x04R\x0fcredentialEpoch\x12)\n" +
@@ -2335,7 +2506,7 @@ func file_internal_account_accountpb_account_proto_rawDescGZIP() []byte {
 	return file_internal_account_accountpb_account_proto_rawDescData
 }
 
-var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*ShardState)(nil),                   // 0: korvel.account.ShardState
 	(*Account)(nil),                      // 1: korvel.account.Account
@@ -2346,82 +2517,89 @@ var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*GenerationCounters)(nil),           // 6: korvel.account.GenerationCounters
 	(*MembershipRow)(nil),                // 7: korvel.account.MembershipRow
 	(*Intent)(nil),                       // 8: korvel.account.Intent
-	(*KeyPackageRow)(nil),                // 9: korvel.account.KeyPackageRow
-	(*Expiry)(nil),                       // 10: korvel.account.Expiry
-	(*Command)(nil),                      // 11: korvel.account.Command
-	(*InnerTransition)(nil),              // 12: korvel.account.InnerTransition
-	(*Enrol)(nil),                        // 13: korvel.account.Enrol
-	(*RequestLink)(nil),                  // 14: korvel.account.RequestLink
-	(*Revoke)(nil),                       // 15: korvel.account.Revoke
-	(*Deactivate)(nil),                   // 16: korvel.account.Deactivate
-	(*Upload)(nil),                       // 17: korvel.account.Upload
-	(*ConfirmLeases)(nil),                // 18: korvel.account.ConfirmLeases
-	(*LeaseHolder)(nil),                  // 19: korvel.account.LeaseHolder
-	(*ChangeLeaseHolders)(nil),           // 20: korvel.account.ChangeLeaseHolders
-	(*RecordEviction)(nil),               // 21: korvel.account.RecordEviction
-	(*ExpireRows)(nil),                   // 22: korvel.account.ExpireRows
-	(*Replay)(nil),                       // 23: korvel.account.Replay
-	(*SealProgress_Shard)(nil),           // 24: korvel.account.SealProgress.Shard
-	(*Upload_Entry)(nil),                 // 25: korvel.account.Upload.Entry
-	(*v1.RevocationStatus)(nil),          // 26: korvel.v1.RevocationStatus
-	(*v1.Device)(nil),                    // 27: korvel.v1.Device
-	(*v1.Membership)(nil),                // 28: korvel.v1.Membership
-	(*servicepb.PrepareJoin)(nil),        // 29: korvel.service.PrepareJoin
-	(*servicepb.JoinAttempt)(nil),        // 30: korvel.service.JoinAttempt
-	(*servicepb.Caller)(nil),             // 31: korvel.service.Caller
-	(*v1.InnerMessageRequest)(nil),       // 32: korvel.v1.InnerMessageRequest
-	(*v1.ReserveGenerationsRequest)(nil), // 33: korvel.v1.ReserveGenerationsRequest
-	(*v1.ClaimKeyPackageRequest)(nil),    // 34: korvel.v1.ClaimKeyPackageRequest
-	(*servicepb.PrepareJoinRequest)(nil), // 35: korvel.service.PrepareJoinRequest
-	(*servicepb.MembershipReports)(nil),  // 36: korvel.service.MembershipReports
-	(*servicepb.RestoreStep)(nil),        // 37: korvel.service.RestoreStep
-	(*v1.GetLinkResponse)(nil),           // 38: korvel.v1.GetLinkResponse
+	(*QuotaRow)(nil),                     // 9: korvel.account.QuotaRow
+	(*KeyPackageRow)(nil),                // 10: korvel.account.KeyPackageRow
+	(*Expiry)(nil),                       // 11: korvel.account.Expiry
+	(*Command)(nil),                      // 12: korvel.account.Command
+	(*InnerTransition)(nil),              // 13: korvel.account.InnerTransition
+	(*Enrol)(nil),                        // 14: korvel.account.Enrol
+	(*RequestLink)(nil),                  // 15: korvel.account.RequestLink
+	(*Revoke)(nil),                       // 16: korvel.account.Revoke
+	(*Deactivate)(nil),                   // 17: korvel.account.Deactivate
+	(*Upload)(nil),                       // 18: korvel.account.Upload
+	(*ConfirmLeases)(nil),                // 19: korvel.account.ConfirmLeases
+	(*LeaseHolder)(nil),                  // 20: korvel.account.LeaseHolder
+	(*ChangeLeaseHolders)(nil),           // 21: korvel.account.ChangeLeaseHolders
+	(*RecordEviction)(nil),               // 22: korvel.account.RecordEviction
+	(*ExpireRows)(nil),                   // 23: korvel.account.ExpireRows
+	(*Replay)(nil),                       // 24: korvel.account.Replay
+	(*SealProgress_Shard)(nil),           // 25: korvel.account.SealProgress.Shard
+	(*Upload_Entry)(nil),                 // 26: korvel.account.Upload.Entry
+	(*v1.RevocationStatus)(nil),          // 27: korvel.v1.RevocationStatus
+	(*v1.Device)(nil),                    // 28: korvel.v1.Device
+	(*v1.Membership)(nil),                // 29: korvel.v1.Membership
+	(*servicepb.PrepareJoin)(nil),        // 30: korvel.service.PrepareJoin
+	(*servicepb.JoinAttempt)(nil),        // 31: korvel.service.JoinAttempt
+	(*servicepb.Caller)(nil),             // 32: korvel.service.Caller
+	(*servicepb.Quota)(nil),              // 33: korvel.service.Quota
+	(*v1.InnerMessageRequest)(nil),       // 34: korvel.v1.InnerMessageRequest
+	(*v1.ReserveGenerationsRequest)(nil), // 35: korvel.v1.ReserveGenerationsRequest
+	(*v1.ClaimKeyPackageRequest)(nil),    // 36: korvel.v1.ClaimKeyPackageRequest
+	(*servicepb.PrepareJoinRequest)(nil), // 37: korvel.service.PrepareJoinRequest
+	(*servicepb.MembershipReports)(nil),  // 38: korvel.service.MembershipReports
+	(*servicepb.RestoreStep)(nil),        // 39: korvel.service.RestoreStep
+	(*servicepb.ChargeRequest)(nil),      // 40: korvel.service.ChargeRequest
+	(*servicepb.SetQuotaRequest)(nil),    // 41: korvel.service.SetQuotaRequest
+	(*v1.GetLinkResponse)(nil),           // 42: korvel.v1.GetLinkResponse
 }
 var file_internal_account_accountpb_account_proto_depIdxs = []int32{
 	3,  // 0: korvel.account.Account.leaves:type_name -> korvel.account.Bucket
 	3,  // 1: korvel.account.Account.intents:type_name -> korvel.account.Bucket
-	26, // 2: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
+	27, // 2: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
 	2,  // 3: korvel.account.Account.seals:type_name -> korvel.account.SealProgress
-	24, // 4: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
-	27, // 5: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
-	26, // 6: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
-	28, // 7: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
-	29, // 8: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
-	30, // 9: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
+	25, // 4: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
+	28, // 5: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
+	27, // 6: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
+	29, // 7: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
+	30, // 8: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
+	31, // 9: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
 	7,  // 10: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
-	31, // 11: korvel.account.Command.caller:type_name -> korvel.service.Caller
-	13, // 12: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
-	14, // 13: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
-	12, // 14: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
-	32, // 15: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
-	15, // 16: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
-	16, // 17: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
-	33, // 18: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
-	17, // 19: korvel.account.Command.upload:type_name -> korvel.account.Upload
-	34, // 20: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
-	35, // 21: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
-	36, // 22: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
-	18, // 23: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
-	21, // 24: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
-	22, // 25: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
-	20, // 26: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
-	37, // 27: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
-	23, // 28: korvel.account.Command.replay:type_name -> korvel.account.Replay
-	2,  // 29: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
-	5,  // 30: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	38, // 31: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	12, // 32: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	12, // 33: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	25, // 34: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	19, // 35: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	11, // 36: korvel.account.Replay.command:type_name -> korvel.account.Command
-	1,  // 37: korvel.account.Replay.outcome:type_name -> korvel.account.Account
-	9,  // 38: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	32, // 11: korvel.account.Command.caller:type_name -> korvel.service.Caller
+	33, // 12: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
+	14, // 13: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
+	15, // 14: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
+	13, // 15: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
+	34, // 16: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	16, // 17: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
+	17, // 18: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
+	35, // 19: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	18, // 20: korvel.account.Command.upload:type_name -> korvel.account.Upload
+	36, // 21: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
+	37, // 22: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
+	38, // 23: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
+	19, // 24: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
+	22, // 25: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
+	23, // 26: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
+	21, // 27: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
+	39, // 28: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
+	24, // 29: korvel.account.Command.replay:type_name -> korvel.account.Replay
+	2,  // 30: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
+	40, // 31: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
+	41, // 32: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
+	5,  // 33: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	42, // 34: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	13, // 35: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	13, // 36: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	26, // 37: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	20, // 38: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	12, // 39: korvel.account.Replay.command:type_name -> korvel.account.Command
+	1,  // 40: korvel.account.Replay.outcome:type_name -> korvel.account.Account
+	10, // 41: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_account_accountpb_account_proto_init() }
@@ -2429,7 +2607,7 @@ func file_internal_account_accountpb_account_proto_init() {
 	if File_internal_account_accountpb_account_proto != nil {
 		return
 	}
-	file_internal_account_accountpb_account_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_account_accountpb_account_proto_msgTypes[12].OneofWrappers = []any{
 		(*Command_Enrol)(nil),
 		(*Command_RequestLink)(nil),
 		(*Command_InnerCommit)(nil),
@@ -2448,6 +2626,8 @@ func file_internal_account_accountpb_account_proto_init() {
 		(*Command_Restore)(nil),
 		(*Command_Replay)(nil),
 		(*Command_RecordSeal)(nil),
+		(*Command_Charge)(nil),
+		(*Command_SetQuota)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2455,7 +2635,7 @@ func file_internal_account_accountpb_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_account_accountpb_account_proto_rawDesc), len(file_internal_account_accountpb_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

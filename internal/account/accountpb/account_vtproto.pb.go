@@ -66,6 +66,7 @@ func (m *Account) CloneVT() *Account {
 	r.DeletedExpiryUnixMs = m.DeletedExpiryUnixMs
 	r.LastResortCredentialEpoch = m.LastResortCredentialEpoch
 	r.EvictedGroupCount = m.EvictedGroupCount
+	r.LeavingGroupCount = m.LeavingGroupCount
 	r.MinCredentialEpoch = m.MinCredentialEpoch
 	r.ReopenedUnixMs = m.ReopenedUnixMs
 	r.SkippedSequenceCount = m.SkippedSequenceCount
@@ -291,6 +292,8 @@ func (m *MembershipRow) CloneVT() *MembershipRow {
 	r := new(MembershipRow)
 	r.Version = m.Version
 	r.IsCountedAsEvicted = m.IsCountedAsEvicted
+	r.SlotHolder = m.SlotHolder
+	r.IsLeaving = m.IsLeaving
 	if rhs := m.Membership; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Membership }); ok {
 			r.Membership = vtpb.CloneVT()
@@ -315,6 +318,7 @@ func (m *Intent) CloneVT() *Intent {
 	}
 	r := new(Intent)
 	r.MembershipSequence = m.MembershipSequence
+	r.SlotHolder = m.SlotHolder
 	if rhs := m.Join; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *servicepb.PrepareJoin }); ok {
 			r.Join = vtpb.CloneVT()
@@ -330,6 +334,35 @@ func (m *Intent) CloneVT() *Intent {
 }
 
 func (m *Intent) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *QuotaRow) CloneVT() *QuotaRow {
+	if m == nil {
+		return (*QuotaRow)(nil)
+	}
+	r := new(QuotaRow)
+	r.BytesPerDay = m.BytesPerDay
+	r.MembershipsPerDay = m.MembershipsPerDay
+	r.BytesFullUnixNs = m.BytesFullUnixNs
+	r.MembershipsFullUnixNs = m.MembershipsFullUnixNs
+	if rhs := m.RecentChargeIds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.RecentChargeIds = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *QuotaRow) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -422,6 +455,13 @@ func (m *Command) CloneVT() *Command {
 			r.Caller = vtpb.CloneVT()
 		} else {
 			r.Caller = proto.Clone(rhs).(*servicepb.Caller)
+		}
+	}
+	if rhs := m.DefaultQuota; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *servicepb.Quota }); ok {
+			r.DefaultQuota = vtpb.CloneVT()
+		} else {
+			r.DefaultQuota = proto.Clone(rhs).(*servicepb.Quota)
 		}
 	}
 	if m.Body != nil {
@@ -643,6 +683,40 @@ func (m *Command_RecordSeal) CloneVT() isCommand_Body {
 	}
 	r := new(Command_RecordSeal)
 	r.RecordSeal = m.RecordSeal.CloneVT()
+	return r
+}
+
+func (m *Command_Charge) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_Charge)(nil)
+	}
+	r := new(Command_Charge)
+	if rhs := m.Charge; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *servicepb.ChargeRequest
+		}); ok {
+			r.Charge = vtpb.CloneVT()
+		} else {
+			r.Charge = proto.Clone(rhs).(*servicepb.ChargeRequest)
+		}
+	}
+	return r
+}
+
+func (m *Command_SetQuota) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_SetQuota)(nil)
+	}
+	r := new(Command_SetQuota)
+	if rhs := m.SetQuota; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *servicepb.SetQuotaRequest
+		}); ok {
+			r.SetQuota = vtpb.CloneVT()
+		} else {
+			r.SetQuota = proto.Clone(rhs).(*servicepb.SetQuotaRequest)
+		}
+	}
 	return r
 }
 
@@ -1059,6 +1133,13 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.LeavingGroupCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeavingGroupCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.LastResortUploadUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastResortUploadUnixMs))
@@ -1621,6 +1702,23 @@ func (m *MembershipRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLeaving {
+		i--
+		if m.IsLeaving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if len(m.SlotHolder) > 0 {
+		i -= len(m.SlotHolder)
+		copy(dAtA[i:], m.SlotHolder)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlotHolder)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.IsCountedAsEvicted {
 		i--
 		if m.IsCountedAsEvicted {
@@ -1691,6 +1789,13 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SlotHolder) > 0 {
+		i -= len(m.SlotHolder)
+		copy(dAtA[i:], m.SlotHolder)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlotHolder)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.MembershipSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipSequence))
 		i--
@@ -1717,6 +1822,68 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *QuotaRow) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *QuotaRow) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *QuotaRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RecentChargeIds) > 0 {
+		for iNdEx := len(m.RecentChargeIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RecentChargeIds[iNdEx])
+			copy(dAtA[i:], m.RecentChargeIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RecentChargeIds[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
+	if m.MembershipsFullUnixNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipsFullUnixNs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.BytesFullUnixNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BytesFullUnixNs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.MembershipsPerDay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipsPerDay))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.BytesPerDay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BytesPerDay))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1923,6 +2090,30 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.DefaultQuota != nil {
+		if vtmsg, ok := interface{}(m.DefaultQuota).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.DefaultQuota)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Caller != nil {
 		if vtmsg, ok := interface{}(m.Caller).(interface {
@@ -2328,6 +2519,72 @@ func (m *Command_RecordSeal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x9a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_Charge) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Charge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Charge != nil {
+		if vtmsg, ok := interface{}(m.Charge).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Charge)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_SetQuota) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_SetQuota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetQuota != nil {
+		if vtmsg, ok := interface{}(m.SetQuota).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.SetQuota)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
 	}
 	return len(dAtA) - i, nil
 }
@@ -3247,6 +3504,9 @@ func (m *Account) SizeVT() (n int) {
 	if m.LastResortUploadUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastResortUploadUnixMs))
 	}
+	if m.LeavingGroupCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeavingGroupCount))
+	}
 	if m.MinCredentialEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinCredentialEpoch))
 	}
@@ -3405,6 +3665,13 @@ func (m *MembershipRow) SizeVT() (n int) {
 	if m.IsCountedAsEvicted {
 		n += 2
 	}
+	l = len(m.SlotHolder)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsLeaving {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3427,6 +3694,38 @@ func (m *Intent) SizeVT() (n int) {
 	}
 	if m.MembershipSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipSequence))
+	}
+	l = len(m.SlotHolder)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *QuotaRow) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BytesPerDay != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BytesPerDay))
+	}
+	if m.MembershipsPerDay != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipsPerDay))
+	}
+	if m.BytesFullUnixNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BytesFullUnixNs))
+	}
+	if m.MembershipsFullUnixNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipsFullUnixNs))
+	}
+	if len(m.RecentChargeIds) > 0 {
+		for _, b := range m.RecentChargeIds {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3527,6 +3826,16 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.DefaultQuota != nil {
+		if size, ok := interface{}(m.DefaultQuota).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.DefaultQuota)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3750,6 +4059,42 @@ func (m *Command_RecordSeal) SizeVT() (n int) {
 	_ = l
 	if m.RecordSeal != nil {
 		l = m.RecordSeal.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_Charge) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Charge != nil {
+		if size, ok := interface{}(m.Charge).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Charge)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_SetQuota) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetQuota != nil {
+		if size, ok := interface{}(m.SetQuota).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.SetQuota)
+		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4885,6 +5230,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeavingGroupCount", wireType)
+			}
+			m.LeavingGroupCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeavingGroupCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MinCredentialEpoch", wireType)
@@ -5773,6 +6137,58 @@ func (m *MembershipRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCountedAsEvicted = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlotHolder", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SlotHolder = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5887,6 +6303,197 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlotHolder", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SlotHolder = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *QuotaRow) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: QuotaRow: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: QuotaRow: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BytesPerDay", wireType)
+			}
+			m.BytesPerDay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BytesPerDay |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipsPerDay", wireType)
+			}
+			m.MembershipsPerDay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembershipsPerDay |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BytesFullUnixNs", wireType)
+			}
+			m.BytesFullUnixNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BytesFullUnixNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipsFullUnixNs", wireType)
+			}
+			m.MembershipsFullUnixNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembershipsFullUnixNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentChargeIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecentChargeIds = append(m.RecentChargeIds, make([]byte, postIndex-iNdEx))
+			copy(m.RecentChargeIds[len(m.RecentChargeIds)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7192,6 +7799,164 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Command_RecordSeal{RecordSeal: v}
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultQuota", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DefaultQuota == nil {
+				m.DefaultQuota = &servicepb.Quota{}
+			}
+			if unmarshal, ok := interface{}(m.DefaultQuota).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.DefaultQuota); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Charge", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_Charge); ok {
+				if unmarshal, ok := interface{}(oneof.Charge).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Charge); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &servicepb.ChargeRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Body = &Command_Charge{Charge: v}
+			}
+			iNdEx = postIndex
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetQuota", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_SetQuota); ok {
+				if unmarshal, ok := interface{}(oneof.SetQuota).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.SetQuota); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &servicepb.SetQuotaRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Body = &Command_SetQuota{SetQuota: v}
 			}
 			iNdEx = postIndex
 		case 50:

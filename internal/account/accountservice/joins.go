@@ -22,6 +22,7 @@ const (
 func (s *service) servePrepareJoins(request shard.Request) {
 	servicepb.PrepareJoins.Serve(request, func(input *servicepb.PrepareJoinRequest, reply func(*servicepb.PrepareJoinResponse, error)) {
 		ctx, command := request.Context, &accountpb.Command{Body: &accountpb.Command_PrepareJoin{PrepareJoin: input}}
+		command.DefaultQuota = s.config.DefaultQuota
 		s.proposeCommandAsync(ctx, command, func(result *account.Result, err error) {
 			if result != nil && len(result.BlockingAttempts) > 0 {
 				go func() { reply(s.retryPrepareJoins(ctx, command, result.BlockingAttempts)) }()

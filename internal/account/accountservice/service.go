@@ -52,8 +52,10 @@ type Config struct {
 	// SiblingTimeout replaces EvictionDelay in a group with a waiting sender, while no sibling is connected.
 	// A connected sibling may make no progress for twice as long.
 	SiblingTimeout time.Duration
-	Metrics        *Metrics
-	Logger         *slog.Logger
+	// DefaultQuota applies to the accounts that have no quota of their own. Its limits are positive.
+	DefaultQuota *servicepb.Quota
+	Metrics      *Metrics
+	Logger       *slog.Logger
 }
 
 // NewFactory returns the factory of account shards.
@@ -61,6 +63,8 @@ func NewFactory(config Config) shard.ServiceFactory {
 	config.LeaseTerm = cmp.Or(config.LeaseTerm, DefaultLeaseTerm)
 	config.EvictionDelay = cmp.Or(config.EvictionDelay, DefaultEvictionDelay)
 	config.SiblingTimeout = cmp.Or(config.SiblingTimeout, DefaultSiblingTimeout)
+	config.DefaultQuota = cmp.Or(config.DefaultQuota,
+		&servicepb.Quota{BytesPerDay: account.DefaultBytesPerDay, MembershipsPerDay: account.DefaultMembershipsPerDay})
 	config.Metrics = cmp.Or(config.Metrics, NewMetrics())
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.PublishUpdate == nil {
@@ -178,6 +182,10 @@ func (s *service) HandleRequest(request shard.Request) {
 		s.serveReports(request)
 	case servicepb.MethodRestore:
 		servicepb.Restore.ServeInGoroutine(request, s.executeRestoreStep)
+	case servicepb.Charge.Method:
+		servicepb.Charge.ServeInGoroutine(request, s.chargeQuota)
+	case servicepb.SetQuota.Method:
+		servicepb.SetQuota.ServeInGoroutine(request, s.setQuota)
 	case FindUsers.Method:
 		FindUsers.ServeInGoroutine(request, newSnapshotHandler(s, findUsers))
 	case GetAccount.Method:

@@ -20,7 +20,7 @@ func newAccountUnavailableError(destination shard.ID, err error) error {
 
 // prepareJoins has every joining user's account record the attempt (I5). A refusal takes
 // precedence over an unavailable shard.
-func (c *call) prepareJoins(joins []*servicepb.PrepareJoin) (err error) {
+func (c *call) prepareJoins(joins []*servicepb.PrepareJoin, inviter *servicepb.Inviter) (err error) {
 	batches := map[shard.ID][]*servicepb.PrepareJoin{}
 	for _, join := range joins {
 		destination := servicepb.LocateAccount(c.router.Layout(), join.Attempt.User)
@@ -28,7 +28,7 @@ func (c *call) prepareJoins(joins []*servicepb.PrepareJoin) (err error) {
 	}
 	outcomes := make(chan error, len(batches))
 	for destination, batch := range batches {
-		servicepb.PrepareJoins.CallAsync(c.ctx, c.router, destination, &servicepb.PrepareJoinRequest{Joins: batch},
+		servicepb.PrepareJoins.CallAsync(c.ctx, c.router, destination, &servicepb.PrepareJoinRequest{Joins: batch, Inviter: inviter},
 			func(response *servicepb.PrepareJoinResponse, err error) {
 				if err != nil {
 					err = newAccountUnavailableError(destination, err)

@@ -29,6 +29,8 @@ type handshakeCall struct {
 	member          *grouppb.Member
 	removals        []*grouppb.Removal
 	appliedSequence uint64
+	// lastRemovalSequence is that of the group's row.
+	lastRemovalSequence uint64
 
 	// ordinaryTurn is set once the request has waited in the ordinary class.
 	ordinaryTurn *group.Turn
@@ -48,6 +50,7 @@ func (c *handshakeCall) readRows() error {
 	err := c.readSnapshot(func(view *group.View) error {
 		row := view.GetGroup(c.id)
 		c.epoch, c.memberCount, c.hasStaleLeaves = row.GetEpoch(), int(row.GetMemberCount()), row.GetStaleLeafCount() > 0
+		c.lastRemovalSequence = row.GetLastRemovalSequence()
 		c.isSenderStale = view.HasStaleLeaf(c.id, row, c.caller.User)
 		if c.member = view.GetMember(c.id, c.caller.User); c.epoch == c.handshake.Epoch {
 			c.removals = view.ListRemovals(c.id, row)
@@ -231,7 +234,11 @@ func (c *handshakeCall) consultAccounts() (map[string][]*korvelv1.Device, error)
 	if err != nil {
 		return nil, err
 	}
-	return devices, c.prepareJoins(c.admission.Joins)
+	inviter, err := c.chargeInvitations()
+	if err != nil {
+		return nil, err
+	}
+	return devices, c.prepareJoins(c.admission.Joins, inviter)
 }
 
 func (c *handshakeCall) appendCommit() error {
@@ -307,7 +314,7 @@ func (c *call) createGroup(request *korvelv1.CreateGroupRequest) (*korvelv1.Comm
 	}
 	admission.Joins[0].CreatorTag = korvelv1.ComputeDeviceTag(c.caller.DeviceKey)
 	response, exists := &korvelv1.CommitResponse{}, false
-	if err = c.prepareJoins(admission.Joins); err == nil {
+	if err = c.prepareJoins(admission.Joins, nil); err == nil {
 		response.Sequence, err = c.proposeAdmission(admission)
 	} else if isRefusal(err) {
 		response.Sequence, err = c.refuseAttempt(0, group.BuildIntentID(admission.Command), admission, err)

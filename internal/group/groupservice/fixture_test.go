@@ -48,6 +48,8 @@ func (a *fakeAccounts) HandleRequest(request shard.Request) {
 	switch request.Method {
 	case servicepb.MethodPrepareJoin:
 		servicepb.PrepareJoins.ServeInGoroutine(request, a.prepareJoins)
+	case servicepb.Charge.Method:
+		request.Reply(nil, nil)
 	case servicepb.MethodExpedite:
 		servicepb.Expedite.ServeInGoroutine(request, a.expediteRefreshes)
 	case servicepb.MethodReportMemberships:

@@ -15,7 +15,7 @@ import (
 
 const maxConcurrentEvictions = 64
 
-func (c *call) leaveGroup() error {
+func (c *call) requestLeave() error {
 	if err := c.replica.ReadBarrier(c.ctx); err != nil { // A repeated request writes nothing.
 		return err
 	}

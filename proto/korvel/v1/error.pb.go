@@ -40,6 +40,8 @@ const (
 	Error_ALREADY_EXISTS      Error_Code = 11
 	Error_NOT_MEMBER          Error_Code = 12
 	Error_INTERNAL            Error_Code = 13
+	// The caller has created too many memberships. The quota refills over a day.
+	Error_QUOTA_EXCEEDED Error_Code = 40
 	// Update local state, then build a new request.
 	Error_STALE_SIGN_IN    Error_Code = 14
 	Error_STALE_CREDENTIAL Error_Code = 15
@@ -75,6 +77,7 @@ var (
 		11: "ALREADY_EXISTS",
 		12: "NOT_MEMBER",
 		13: "INTERNAL",
+		40: "QUOTA_EXCEEDED",
 		14: "STALE_SIGN_IN",
 		15: "STALE_CREDENTIAL",
 		16: "KEY_PACKAGE_REJECTED",
@@ -102,6 +105,7 @@ var (
 		"ALREADY_EXISTS":        11,
 		"NOT_MEMBER":            12,
 		"INTERNAL":              13,
+		"QUOTA_EXCEEDED":        40,
 		"STALE_SIGN_IN":         14,
 		"STALE_CREDENTIAL":      15,
 		"KEY_PACKAGE_REJECTED":  16,
@@ -245,7 +249,7 @@ var File_proto_korvel_v1_error_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\xa3\x06\n" +
+	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\xb7\x06\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.korvel.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -253,7 +257,7 @@ const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12)\n" +
 	"\x10revocation_count\x18\x05 \x01(\x04R\x0frevocationCount\x120\n" +
 	"\x06missed\x18\x06 \x01(\v2\x18.korvel.v1.FetchResponseR\x06missed\x12H\n" +
-	"\x11escrow_recipients\x18\a \x01(\v2\x1b.korvel.v1.EscrowRecipientsR\x10escrowRecipients\"\xf3\x03\n" +
+	"\x11escrow_recipients\x18\a \x01(\v2\x1b.korvel.v1.EscrowRecipientsR\x10escrowRecipients\"\x87\x04\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x01\x12\x13\n" +
@@ -271,7 +275,8 @@ const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\x0eALREADY_EXISTS\x10\v\x12\x0e\n" +
 	"\n" +
 	"NOT_MEMBER\x10\f\x12\f\n" +
-	"\bINTERNAL\x10\r\x12\x11\n" +
+	"\bINTERNAL\x10\r\x12\x12\n" +
+	"\x0eQUOTA_EXCEEDED\x10(\x12\x11\n" +
 	"\rSTALE_SIGN_IN\x10\x0e\x12\x14\n" +
 	"\x10STALE_CREDENTIAL\x10\x0f\x12\x18\n" +
 	"\x14KEY_PACKAGE_REJECTED\x10\x10\x12\x0f\n" +

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"korvel.example/korvel/internal/cluster"
+	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/servicepb"
+)
+
+func newQuotaCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "quota USER", Short: "Show or change a user's daily quotas, with a node's certificate", Args: cobra.ExactArgs(1),
+		Example: "  korvel quota provisioning@example.com --memberships-per-day 5000000",
+	}
+	flags := command.Flags()
+	configPath := flags.String("config", "/etc/korvel/node.toml", "configuration `file` of any node")
+	bytesPerDay := flags.Uint64("bytes-per-day", 0, "new quota of bytes sent; 0 selects the cluster's default")
+	membershipsPerDay := flags.Uint64("memberships-per-day", 0, "new quota of memberships created; 0 selects the cluster's default")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		request := &servicepb.SetQuotaRequest{User: arguments[0]}
+		if flags.Changed("bytes-per-day") {
+			request.BytesPerDay = bytesPerDay
+		}
+		if flags.Changed("memberships-per-day") {
+			request.MembershipsPerDay = membershipsPerDay
+		}
+		return node.RunAsOperator(command.Context(), *configPath, func(client *cluster.Node) error {
+			router := client.Router()
+			status, err := servicepb.SetQuota.Call(command.Context(), router, servicepb.LocateAccount(router.Layout(), request.User), request)
+			if err != nil {
+				return err
+			} else if status.Error != nil {
+				return errors.New(status.Error.Message)
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "bytes: %d a day, %d available\nmemberships: %d a day, %d available\n",
+				status.Limit.BytesPerDay, status.Available.BytesPerDay, status.Limit.MembershipsPerDay, status.Available.MembershipsPerDay)
+			return err
+		})
+	}
+	return command
+}

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/node"
+)
+
+func TestQuotaCommandRaisesOneUsersQuota(t *testing.T) {
+	f, err := fixture.Start(t.Context(), localcluster.Options{NodeCount: 1, Configure: func(config *node.Config) {
+		config.Quotas.MembershipsPerDay = 5
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	provisioner, err := f.StartDevice(t.Context(), deviceengine.Enrol, f.BuildConfig("provisioner", "server"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range []struct {
+		arguments, expectedOutput string
+		expectedCreationError     error
+	}{
+		{"nobody --memberships-per-day 100", `user "nobody" has no account`, deviceengine.ErrQuotaExceeded},
+		{"provisioner --memberships-per-day 100", "memberships: 100 a day, 100 available", nil},
+		{"provisioner", "memberships: 100 a day, 90 available", nil},
+		{"provisioner --memberships-per-day 0", "memberships: 5 a day, 5 available", deviceengine.ErrQuotaExceeded},
+	} {
+		root, output := newRootCommand(), &strings.Builder{}
+		root.SetOut(output)
+		root.SetArgs(append([]string{"quota", "--config", f.Cluster.Nodes()[0].ConfigPath}, strings.Fields(step.arguments)...))
+		fmt.Fprint(output, root.ExecuteContext(t.Context()))
+		if !strings.Contains(output.String(), step.expectedOutput) {
+			t.Fatalf("%s printed %q, expected %q", step.arguments, output, step.expectedOutput)
+		}
+		if _, err := provisioner.CreateGroup(t.Context()); !errors.Is(err, step.expectedCreationError) {
+			t.Fatalf("after %s, CreateGroup returned %v, expected %v", step.arguments, err, step.expectedCreationError)
+		}
+	}
+}

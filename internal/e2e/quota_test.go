@@ -1,0 +1,88 @@
+package e2e
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/internal/cluster"
+	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/servicepb"
+)
+
+func withQuotas(quotas node.QuotaConfig) *localcluster.Options {
+	return &localcluster.Options{Configure: func(config *node.Config) { config.Quotas = quotas }}
+}
+
+func setQuota(ctx context.Context, local *localcluster.Cluster, request *servicepb.SetQuotaRequest) error {
+	return node.RunAsOperator(ctx, local.Nodes()[0].ConfigPath, func(client *cluster.Node) error {
+		router := client.Router()
+		_, err := servicepb.SetQuota.Call(ctx, router, servicepb.LocateAccount(router.Layout(), request.User), request)
+		return err
+	})
+}
+
+// sendUntilQuota sends maximal messages to groups in turn until the byte quota stops one.
+func sendUntilQuota(ctx context.Context, sender *fixture.Device, groups []deviceengine.GroupID, maxBytes int) (sentBytes int, err error) {
+	message := make([]byte, deviceengine.MaxPlaintextBytes)
+	for index := 0; sentBytes <= maxBytes && ctx.Err() == nil; index++ {
+		sendCtx, cancel := context.WithTimeout(ctx, time.Second)
+		_, err := sender.Send(sendCtx, groups[index%len(groups)], message)
+		cancel()
+		if err == nil {
+			sentBytes += len(message)
+		} else if strings.Contains(err.Error(), "quota of bytes") {
+			break
+		}
+	}
+	return sentBytes, ctx.Err()
+}
+
+func TestByteQuotaStopsAFloodButNotARevocation(t *testing.T) {
+	const quotaBytes, maxBytes = 4 << 20, 16 << 20
+	s := newScenario(t, withQuotas(node.QuotaConfig{BytesPerDay: quotaBytes}))
+	phone := s.linkDevice("phone")
+	s.createGroups(2)
+	for _, flooder := range []*fixture.Device{s.laptop, s.colleague} {
+		group, err := flooder.CreateGroup(s.ctx)
+		s.requireNoError(err)
+		sentBytes, err := sendUntilQuota(s.ctx, flooder, []deviceengine.GroupID{group}, maxBytes)
+		if s.requireNoError(err); sentBytes < quotaBytes || sentBytes > maxBytes {
+			t.Fatalf("the service stored %d bytes, expected %d to %d", sentBytes, quotaBytes, maxBytes)
+		}
+	}
+	s.requireNoError(setQuota(s.ctx, s.Cluster, &servicepb.SetQuotaRequest{User: s.colleague.User(), BytesPerDay: new(uint64(1 << 30))}))
+	s.stealLaptop()
+	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+	s.verifyRevocation(phone)
+}
+
+func TestMembershipQuotaCoversLastResortKeyPackagesAndRestarts(t *testing.T) {
+	s := newScenario(t, withQuotas(node.QuotaConfig{MembershipsPerDay: 40}))
+	phone := s.linkDevice("phone")
+	s.createGroups(1)
+	_, users := s.enrolUsers(8) // They have only last-resort KeyPackages.
+	var group deviceengine.GroupID
+	for range 2 {
+		var err error
+		group, err = s.laptop.CreateGroupWith(s.ctx, users...)
+		s.requireNoError(err)
+	}
+	s.reconfigureNodes(func(*node.Config) {})
+	_, err := phone.CreateGroup(s.ctx)
+	s.requireErrorIs(err, deviceengine.ErrQuotaExceeded)
+	_, err = s.laptop.AddMembers(s.ctx, s.groups[0], users[:5]...)
+	s.requireErrorIs(err, deviceengine.ErrQuotaExceeded)
+	s.requireSuccess(s.laptop.AddMembers(s.ctx, s.groups[0], users[:4]...))
+
+	// Replacements, resyncs and refreshes create no membership.
+	s.requireSuccess(phone.ReplaceMembers(s.ctx, group, users...))
+	s.requireNoError(phone.ResyncGroup(s.ctx, group))
+	s.stealLaptop()
+	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+	s.verifyRevocation(phone)
+}

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	// chargeThresholdBytes is the amount that a device stores for each call to its account.
+	chargeThresholdBytes = 1 << 20
+	// maxUnchargedBytes is what a device may store through one gateway beyond its user's quota.
+	maxUnchargedBytes = 2 * chargeThresholdBytes
+	chargeRetryDelay  = 2 * time.Second
+	maxByteMeters     = 1 << 16
+)
+
+var errByteQuota = &korvelv1.Error{
+	Code: korvelv1.Error_OVERLOADED, RetryAfterMs: uint32(chargeRetryDelay.Milliseconds()),
+	Message: "the user has exceeded the daily quota of bytes sent",
+}
+
+type meterKey struct{ user, deviceKey string }
+
+// byteMeter counts the bytes that one device has stored and its account has not charged yet. It outlives
+// the device's sessions. The excess of a stolen device thus never delays its siblings.
+type byteMeter struct {
+	meterKey
+	unchargedBytes atomic.Int64
+	// isExhausted means that the latest charge exceeded the quota.
+	isExhausted, isCharging atomic.Bool
+}
+
+func (s *session) getMeter() *byteMeter {
+	meter := s.meter.Load()
+	if meter == nil {
+		meter = &byteMeter{meterKey: meterKey{s.user, string(s.deviceKey)}}
+		if previous, found, _ := s.connection.gateway.meters.PeekOrAdd(meter.meterKey, meter); found {
+			meter = previous
+		}
+		s.meter.Store(meter)
+	}
+	return meter
+}
+
+func (m *byteMeter) checkQuota() *korvelv1.Error {
+	if m.isExhausted.Load() && m.unchargedBytes.Load() > maxUnchargedBytes {
+		return errByteQuota
+	}
+	return nil
+}
+
+func (m *byteMeter) addBytes(g *Gateway, byteCount int) {
+	if m.unchargedBytes.Add(int64(byteCount)) >= chargeThresholdBytes && m.isCharging.CompareAndSwap(false, true) {
+		go m.chargeAccount(g)
+	}
+}
+
+func (m *byteMeter) chargeAccount(g *Gateway) {
+	defer m.isCharging.Store(false)
+	for m.unchargedBytes.Load() >= chargeThresholdBytes {
+		request := &servicepb.ChargeRequest{User: m.user, DeviceKey: []byte(m.deviceKey), ByteCount: uint64(m.unchargedBytes.Load())}
+		response, err := servicepb.Charge.Call(g.ctx, g.router, servicepb.LocateAccount(g.layout, m.user), request)
+		if response.GetError() != nil { // The device is revoked.
+			return
+		} else if err == nil {
+			m.unchargedBytes.Add(-int64(response.ChargedByteCount))
+			m.isExhausted.Store(response.ChargedByteCount < request.ByteCount)
+		}
+		if (err != nil || m.isExhausted.Load()) && !shard.SleepContext(g.ctx, chargeRetryDelay) {
+			return
+		}
+	}
+}
