@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"korvel.example/korvel/internal/escrow"
 	"korvel.example/korvel/mls"
@@ -27,9 +28,11 @@ type escrowedEpoch struct {
 	public *mls.PublicGroup
 	// proposals are those of the service.
 	proposals [][]byte
-	// messages is nil if the epoch has no usable deposit, or before isLoaded.
+	// isRequested is set once the deposit has been asked for. messageKeys holds it until its first use.
+	isRequested bool
+	messageKeys []byte
+	// messages stays nil if the epoch has no usable deposit.
 	messages *mls.MessageReader
-	isLoaded bool
 }
 
 // readEvictedPeriod advances the cursor from the commit at evictionSequence to just before joinSequence.
@@ -38,16 +41,18 @@ func (g *group) readEvictedPeriod(ctx context.Context, evictionSequence, joinSeq
 	r := &evictionReader{group: g, epochs: map[uint64]*escrowedEpoch{}}
 	for cursor := max(g.getView().sequence, evictionSequence); evictionSequence != 0 && cursor+1 < joinSequence; {
 		request := &korvelv1.FetchRequest{AfterSequence: cursor}
-		request.MaxBytes = uint32(min((joinSequence-cursor)*estimatedRecordBytes, foregroundFetchBytes/4))
+		request.MaxBytes = uint32(min((joinSequence-cursor)*estimatedRecordBytes, foregroundFetchBytes))
 		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 		records := response.GetFetch().GetRecords()
 		if err != nil || len(records) == 0 || records[0].Sequence <= cursor {
 			return err
 		}
+		cursor = records[len(records)-1].Sequence
+		records = slices.DeleteFunc(records, func(record *korvelv1.Record) bool { return record.Sequence >= joinSequence })
+		if err := r.downloadDeposits(ctx, records); err != nil {
+			return err
+		}
 		for _, record := range records {
-			if cursor = record.Sequence; cursor >= joinSequence {
-				break
-			}
 			if err := r.applyRecord(ctx, record); err != nil {
 				return err
 			}
@@ -66,15 +71,11 @@ func (r *evictionReader) getEpoch(number uint64) *escrowedEpoch {
 
 func (r *evictionReader) applyRecord(ctx context.Context, record *korvelv1.Record) error {
 	g, epoch := r.group, r.getEpoch(record.Epoch)
-	if record.Kind == korvelv1.Record_MESSAGE && !epoch.isLoaded {
-		if err := r.loadDeposit(ctx, record.Epoch, epoch); err != nil && !isUnusable(err) {
+	if record.Kind == korvelv1.Record_MESSAGE && epoch.messageKeys != nil {
+		if err := r.openEpoch(ctx, record.Epoch, epoch); err != nil && !isUnusable(err) {
 			return err
 		}
-		epoch.isLoaded = true
-	} else if record.Kind == korvelv1.Record_COMMIT {
-		if err := r.loadPublicState(ctx, record.Epoch, epoch); err != nil && !isUnusable(err) {
-			return err
-		}
+		epoch.messageKeys = nil
 	}
 	return g.device.config.Shared.limiter.run(ctx, func() error {
 		return g.update(func(t *transaction) error {
@@ -103,28 +104,36 @@ func (r *evictionReader) applyRecord(ctx context.Context, record *korvelv1.Recor
 	})
 }
 
-func (r *evictionReader) loadDeposit(ctx context.Context, number uint64, epoch *escrowedEpoch) error {
-	g, request := r.group, &korvelv1.GetEscrowRequest{Epoch: number}
-	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetEscrow{GetEscrow: request}})
-	if err != nil {
-		return err
+// downloadDeposits requests the deposits that records need all at once. With a round trip for each epoch,
+// a busy group would advance faster than a phone reads it.
+func (r *evictionReader) downloadDeposits(ctx context.Context, records []*korvelv1.Record) error {
+	var numbers []uint64
+	for _, record := range records {
+		if epoch := r.getEpoch(record.Epoch); record.Kind == korvelv1.Record_MESSAGE && !epoch.isRequested {
+			epoch.isRequested, numbers = true, append(numbers, record.Epoch)
+		}
 	}
-	messageKeys, err := escrow.DecryptDeposit(g.id[:], number, g.device.key, response.GetEscrow())
-	if err != nil {
-		return markUnusable(err)
-	}
-	if err := r.loadPublicState(ctx, number, epoch); err != nil {
-		return err
-	}
-	epoch.messages, err = epoch.public.NewMessageReader(messageKeys)
-	return markUnusable(err)
+	return runParallel(ctx, len(numbers), maxParallelCalls, func(ctx context.Context, index int) error {
+		g, number := r.group, numbers[index]
+		request := &korvelv1.GetEscrowRequest{Epoch: number}
+		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetEscrow{GetEscrow: request}})
+		if err != nil && !isUnusable(err) {
+			return err
+		}
+		// A missing or undecryptable deposit makes the epoch's messages a gap.
+		r.epochs[number].messageKeys, _ = escrow.DecryptDeposit(g.id[:], number, g.device.key, response.GetEscrow())
+		return nil
+	})
 }
 
-func (r *evictionReader) loadPublicState(ctx context.Context, number uint64, epoch *escrowedEpoch) (err error) {
+func (r *evictionReader) openEpoch(ctx context.Context, number uint64, epoch *escrowedEpoch) (err error) {
 	if epoch.public == nil {
-		epoch.public, err = r.group.downloadEpoch(ctx, number)
+		if epoch.public, err = r.group.downloadEpoch(ctx, number); err != nil {
+			return err
+		}
 	}
-	return err
+	epoch.messages, err = epoch.public.NewMessageReader(epoch.messageKeys)
+	return markUnusable(err)
 }
 
 // downloadEpoch returns the validated public state of a past epoch.

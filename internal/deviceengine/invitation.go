@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -23,7 +22,7 @@ func (g *group) acceptInvitation(invitation *korvelv1.CommitInvitation) {
 	}
 	ctx := c.ctx
 	if len(invitation.Proposals) > 0 {
-		ctx = transport.WithPriority(withPriority(ctx, priorityRefresh))
+		ctx = withUrgency(ctx)
 	} else if d.config.SelfUpdateInterval < 0 { // Without proposals it is a self-update that is brought forward.
 		return
 	}

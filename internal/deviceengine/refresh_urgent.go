@@ -1,5 +1,11 @@
 package deviceengine
 
+import (
+	"context"
+
+	"korvel.example/korvel/device/transport"
+)
+
 // expediteRefreshes refreshes groups in which another member waits, ahead of the refresh order and
 // outside its windows. The service repeats a group while the wait lasts, so nothing is remembered.
 func (d *Device) expediteRefreshes(groupIDs [][]byte) {
@@ -15,7 +21,13 @@ func (d *Device) expediteRefreshes(groupIDs [][]byte) {
 			continue
 		}
 		if g := d.findGroup(GroupID(groupID)); g != nil {
-			c.spawnRefresh(withRetryPriority(c.ctx), g, revocationCount, func() {})
+			c.spawnRefresh(withUrgency(c.ctx), g, revocationCount, func() {})
 		}
 	}
+}
+
+// withUrgency marks a commit for which another user waits. Without a dequeue callback the transport would
+// treat it as an upload, and send it after every queued refresh.
+func withUrgency(ctx context.Context) context.Context {
+	return transport.WithDequeueCallback(withRetryPriority(ctx), func() {})
 }

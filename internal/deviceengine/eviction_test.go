@@ -1,0 +1,59 @@
+package deviceengine_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"korvel.example/korvel/internal/deviceengine"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+func TestDepositsAreRequestedTogetherAndABadOneIsAGap(t *testing.T) {
+	const epochCount = 6
+	h := newHarness(t)
+	p, laptop, colleague := h.startProxy(), h.enrolUser(), h.enrolUser()
+	var depositCount, depositCountAtFirstEvent, messageCount, gapCount atomic.Int32
+	phone := h.linkDevice(laptop, p.configureDevice, func(config *deviceengine.Config) {
+		config.HandleEvent = func(event deviceengine.Event) {
+			switch {
+			case event.Kind == deviceengine.EventGap:
+				gapCount.Add(1)
+			case len(event.Plaintext) > 0:
+				messageCount.Add(1)
+			default:
+				return
+			}
+			depositCountAtFirstEvent.CompareAndSwap(0, depositCount.Load())
+		}
+	})
+	group := h.createGroup(colleague, phone)
+	phone.Disconnect()
+	h.requireSuccess(laptop.Revoke(h.ctx, laptop.ID()))
+	h.waitUntil("the user is evicted", func() bool {
+		h.requireSuccess(colleague.Send(h.ctx, group, nil))
+		members, err := colleague.ListMembers(group)
+		return err == nil && len(members) == 1
+	})
+	for index := range epochCount {
+		h.requireSuccess(colleague.UpdateLeaf(h.ctx, group))
+		h.requireSuccess(colleague.Send(h.ctx, group, fmt.Append(nil, index)))
+	}
+
+	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		for _, response := range frame.Responses {
+			// Of two corrupted deposits, at least one is for an epoch with a counted message.
+			if deposit := response.GetEscrow(); deposit != nil && depositCount.Add(1) <= 2 {
+				deposit.MessageKeys[0] ^= 1
+			}
+		}
+	})
+	phone.Connect()
+	h.requireNoError(phone.SyncGroup(h.ctx, group))
+	if messageCount.Load() < epochCount-2 || messageCount.Load() == epochCount || gapCount.Load() != 2 {
+		t.Errorf("got %d messages and %d gaps, expected a gap for each of 2 corrupted deposits", messageCount.Load(), gapCount.Load())
+	}
+	if count := depositCountAtFirstEvent.Load(); count != epochCount+1 {
+		t.Errorf("%d deposits had arrived at the first event, expected all %d", count, epochCount+1)
+	}
+}
