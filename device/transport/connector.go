@@ -100,11 +100,13 @@ func (c *connector) waitForSuccessor(conn *connection) (successor *connection) {
 			successor = c.replaceSilentNode(conn)
 		case homes := <-conn.homes:
 			if c.client.countSessions() == 1 && c.adoptHomes(homes, conn) {
-				redirection, rebalance = c.scheduleRedirection(conn), c.scheduleRebalance(conn)
+				redirection, rebalance = c.scheduleRedirection(conn), nil
 			}
 		case <-redirection:
 			successor, redirection = c.followRedirection(conn)
-			rebalance = c.scheduleRebalance(conn)
+			if redirection == nil {
+				rebalance = c.scheduleRebalance(conn)
+			}
 		case <-rebalance:
 			successor, rebalance = c.returnToPreferredNode(conn), c.scheduleRebalance(conn)
 		}

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -35,11 +36,14 @@ type logEvent struct {
 	// isBroadcast marks an event whose header goes to every stream.
 	isBroadcast  bool
 	header, body []byte
+	// appendTime is a traffic.ReadClock time.
+	appendTime time.Duration
 }
 
 // logEntry locates a logEvent in its segment. It has no pointer for the garbage collector to scan.
 type logEntry struct {
 	cursor             uint64
+	appendTime         time.Duration
 	headerEnd, bodyEnd uint32
 	topic              Topic
 	isBroadcast        bool
@@ -64,7 +68,7 @@ func (s *segment) getEvent(index int) logEvent {
 		previous = s.entries[index-1]
 	}
 	entry := s.entries[index]
-	event := logEvent{entry.topic, entry.isBroadcast, s.headers[previous.headerEnd:entry.headerEnd], nil}
+	event := logEvent{entry.topic, entry.isBroadcast, s.headers[previous.headerEnd:entry.headerEnd], nil, entry.appendTime}
 	if s.bodies != nil {
 		event.body = s.bodies[previous.bodyEnd:entry.bodyEnd]
 	}
@@ -92,7 +96,7 @@ func (l *eventLog) appendEvent(event logEvent) {
 	s.headers, s.bodies = append(s.headers, event.header...), append(s.bodies, event.body...)
 	s.entries = append(s.entries, logEntry{
 		cursor: hash ^ bits.RotateLeft64(l.lastHash, 1), topic: event.topic, isBroadcast: event.isBroadcast,
-		headerEnd: uint32(len(s.headers)), bodyEnd: uint32(len(s.bodies)),
+		headerEnd: uint32(len(s.headers)), bodyEnd: uint32(len(s.bodies)), appendTime: event.appendTime,
 	})
 	l.endPosition, l.lastHash = l.endPosition+1, hash
 }

@@ -3,11 +3,13 @@ package push
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -43,8 +45,9 @@ func (p *Publisher) lockService(id shard.ID) *service {
 func (p *Publisher) PublishGroupEvents(id shard.ID, events []*servicepb.GroupEvent) {
 	s := p.lockService(id)
 	defer s.mutex.Unlock()
+	now := traffic.ReadClock()
 	for _, event := range events {
-		s.log.appendEvent(s.encoder.encodeGroupEvent(event))
+		s.log.appendEvent(s.encoder.encodeGroupEvent(event, now))
 	}
 	s.answerReads()
 }
@@ -54,7 +57,7 @@ func (p *Publisher) PublishAccountUpdate(id shard.ID, user string, update *korve
 	key := []byte(user)
 	event := logEvent{
 		topic: ComputeTopic(key), header: wirefield.EncodeMessage(&servicepb.StreamEvent{Key: key}),
-		body: wirefield.AppendMessage(nil, fieldAccountUpdate, wirefield.EncodeMessage(update), nil),
+		body: wirefield.AppendMessage(nil, fieldAccountUpdate, wirefield.EncodeMessage(update), nil), appendTime: traffic.ReadClock(),
 	}
 	s := p.lockService(id)
 	defer s.mutex.Unlock()
@@ -67,7 +70,7 @@ type eventEncoder struct {
 	header, body []byte
 }
 
-func (e *eventEncoder) encodeGroupEvent(event *servicepb.GroupEvent) logEvent {
+func (e *eventEncoder) encodeGroupEvent(event *servicepb.GroupEvent, now time.Duration) logEvent {
 	first := event.Records[0]
 	header := servicepb.StreamEvent{
 		Key: event.GroupId, AfterSequence: first.Sequence - 1, RecordCount: uint32(len(event.Records)),
@@ -88,7 +91,7 @@ func (e *eventEncoder) encodeGroupEvent(event *servicepb.GroupEvent) logEvent {
 		e.body = extendBuffer(e.body, size)
 		_, _ = record.MarshalToSizedBufferVT(e.body) // It fills the end of the buffer.
 	}
-	return logEvent{ComputeTopic(event.GroupId), len(event.AddedUsers) > 0, e.header, e.body}
+	return logEvent{ComputeTopic(event.GroupId), len(event.AddedUsers) > 0, e.header, e.body, now}
 }
 
 func extendBuffer(buffer []byte, byteCount int) []byte {

@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -19,6 +20,8 @@ const (
 	streamTimeout = 10 * time.Second
 	// maxReadBytes, plus one event, bounds the bytes in flight from one shard to one gateway.
 	maxReadBytes = 256 << 10
+	// A gateway that lags by maxBodyAge has probably lost its sessions. It reads the records that it still needs.
+	maxBodyAge = 3 * time.Second
 )
 
 var fieldEvents = wirefield.FindNumber(&servicepb.ReadStreamResponse{}, "events")
@@ -191,14 +194,15 @@ func (s *service) answerRead(target *stream, isExpired bool) {
 		target.sendReply(encodeClosure())
 		return
 	}
-	events := s.responseBuffer[:0]
+	events, now := s.responseBuffer[:0], traffic.ReadClock()
 	for position, event := range s.log.scanEvents(target.scanPosition) {
 		if len(events) >= maxReadBytes {
 			break
 		}
-		if target.isFollowing(event.topic) {
+		isFollowed := target.isFollowing(event.topic)
+		if isFollowed && now-event.appendTime <= maxBodyAge {
 			events = wirefield.AppendMessage(events, fieldEvents, event.header, event.body)
-		} else if event.isBroadcast {
+		} else if isFollowed || event.isBroadcast {
 			events = wirefield.AppendMessage(events, fieldEvents, event.header, nil)
 		}
 		target.scanPosition = position + 1

@@ -69,6 +69,8 @@ func (t *accountTable) removeSubscriber(s *Subscriber) {
 
 func (t *accountTable) resetTopics() { t.outdatedUsers = slices.Collect(maps.Keys(t.subscribers)) }
 
+func (t *accountTable) needsEvents() bool { return false }
+
 func (t *accountTable) hasQueries() bool { return len(t.queued)+len(t.outdatedUsers) > 0 }
 
 func (t *accountTable) failQueries(err error) {

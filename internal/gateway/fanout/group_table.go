@@ -92,6 +92,9 @@ func (t *groupTable) addBarrier(c *call) {
 	t.wakeGoroutines()
 }
 
+// needsEvents is true while any user is followed, whom a group of this shard may add.
+func (t *groupTable) needsEvents() bool { return len(t.hub.index.usersByName) > 0 }
+
 func (t *groupTable) hasQueries() bool {
 	return len(t.queries)+len(t.backgroundQueries)+len(t.barriers) > 0
 }

@@ -32,6 +32,8 @@ type topicTable interface {
 	// resetTopics queues a query for every topic, because events may have been skipped.
 	resetTopics()
 	applyEvent(event *servicepb.StreamEvent, now time.Duration)
+	// needsEvents reports whether the stream is read even without topics.
+	needsEvents() bool
 	hasQueries() bool
 	// takeBatch dequeues queries. After an error, finishBatch queues them again.
 	takeBatch() (_ *servicepb.HeadsRequest, finishBatch func(*servicepb.HeadsResponse, error))
@@ -103,7 +105,7 @@ func (s *stream) runReader() {
 	defer s.mutex.Unlock()
 	for ctx := traffic.WithHoldTime(s.ctx, push.ReadTimeout); ctx.Err() == nil; {
 		switch {
-		case len(s.topicCounts) == 0 && !s.hasChanges() && !s.isQuerying:
+		case len(s.topicCounts) == 0 && !s.hasChanges() && !s.isQuerying && !s.table.needsEvents():
 			s.streamID, s.cursor = 0, 0
 			s.readerWake.Wait()
 		case s.streamID == 0:

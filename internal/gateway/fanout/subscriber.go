@@ -96,7 +96,7 @@ func (s *Subscriber) withUser(use func(*Hub, *user)) {
 		return
 	}
 	if s.user == nil {
-		s.user = h.index.getOrAddUser(s.User)
+		s.user = h.followUser(s.User)
 		s.user.sessionCount++
 	}
 	use(h, s.user)

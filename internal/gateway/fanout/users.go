@@ -49,11 +49,20 @@ func (h *Hub) RetainUser(name string) {
 	if h.index.usersByName[name] == nil && h.index.membershipCount >= h.config.MaxMemberships {
 		return
 	}
-	u, loader := h.index.getOrAddUser(name), &h.getAccountTable(name).loader
+	u, loader := h.followUser(name), &h.getAccountTable(name).loader
 	u.expiry = h.config.ReadClock() + residentRetention
 	if u.loadState == loadAbsent {
 		loader.enqueueUser(&loader.background, u)
 	}
+}
+
+func (h *Hub) followUser(name string) *user {
+	if len(h.index.usersByName) == 0 {
+		for _, t := range h.groupTables {
+			t.wakeGoroutines()
+		}
+	}
+	return h.index.getOrAddUser(name)
 }
 
 // loadUser adds a step to c that ends when the groups of u are in the index, or cannot be read.
