@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -33,12 +34,15 @@ type connection struct {
 	minUnavailableUptime time.Duration
 	// minIsolatedUptime is the same for an Isolation.
 	minIsolatedUptime time.Duration
-	notificationsOnly bool
+	// fragments is the start of a ServerFrame. It belongs to the goroutine that receives.
+	fragments []byte
 
 	mutex sync.Mutex
 	queue sendQueue
 	// isWriting means that a goroutine runs writeFrames. An idle connection has none.
 	isWriting bool
+	// acknowledgement is the next frame's acknowledged_offset.
+	acknowledgement *uint64
 }
 
 func newConnection(ctx context.Context) *connection {
@@ -79,6 +83,7 @@ func (c *connection) openStream(config Config, socket net.Conn) (err error) {
 		return errors.New("the first server frame has no Hello")
 	}
 	c.queue.acceptsFragments = c.hello.AcceptsFragments
+	c.acknowledgement = new(uint64)
 	return nil
 }
 
@@ -87,28 +92,40 @@ func (c *connection) receiveFrame() (*korvelv1.ServerFrame, error) {
 	if err == nil && frame.Isolation != nil && c.getUptime() >= c.minIsolatedUptime {
 		return nil, errNodeIsolated
 	}
+	if err == nil && frame.Fragment != nil {
+		err = c.joinFragment(frame)
+	}
 	return frame, err
+}
+
+// joinFragment merges into frame the frame that its fragment completes.
+func (c *connection) joinFragment(frame *korvelv1.ServerFrame) error {
+	fragment := frame.Fragment
+	if int(fragment.Offset) != len(c.fragments) || len(c.fragments)+len(fragment.Data) > korvelv1.MaxFrameBytes {
+		return fmt.Errorf("a fragment of %d bytes has offset %d, expected offset %d and at most %d bytes in total",
+			len(fragment.Data), fragment.Offset, len(c.fragments), korvelv1.MaxFrameBytes)
+	}
+	c.fragments = append(c.fragments, fragment.Data...)
+	if !fragment.IsLast {
+		return nil
+	}
+	defer func() { c.fragments = nil }()
+	return frame.UnmarshalVT(c.fragments)
 }
 
 // run serves the connection until it ends.
 func (c *connection) run(client *Client) {
-	var congestion congestionDetector
 	for {
 		frame, err := c.receiveFrame()
 		if err != nil {
 			c.cancel(err)
 			return
 		}
-		congestion.countResponses(frame.Responses)
 		c.deliverResponses(frame)
 		if !client.isCurrent(c) {
 			continue // The sessions subscribe again on the current connection.
 		}
 		client.dispatchPushes(frame)
-		// Sessions that share a connection share each push, so fetching would cost them more.
-		if !c.notificationsOnly && client.countSessions() == 1 && congestion.observeFrame(frame, c.getUptime(), c.sendPing) {
-			c.cancel(errPushCongestion)
-		}
 	}
 }
 
@@ -117,6 +134,9 @@ func (c *connection) deliverResponses(frame *korvelv1.ServerFrame) {
 	defer c.mutex.Unlock()
 	for _, response := range frame.Responses {
 		c.queue.deliverResponse(response)
+	}
+	if frame.ProbeOffset != 0 {
+		c.acknowledgement = new(frame.ProbeOffset)
 	}
 	if len(frame.GroupUpdates)+len(frame.AccountUpdates) > 0 {
 		c.health.recordPush()
@@ -139,8 +159,10 @@ func (c *connection) enqueueLocked(request queuedRequest) <-chan *korvelv1.Respo
 	return c.queue.addRequest(request)
 }
 
+func (c *connection) canSend() bool { return c.acknowledgement != nil || c.queue.canSend() }
+
 func (c *connection) startWriter() {
-	if !c.isWriting && c.queue.canSend() {
+	if !c.isWriting && c.canSend() {
 		c.isWriting = true
 		go c.writeFrames()
 	}
@@ -199,14 +221,16 @@ func (c *connection) writeFrames() {
 // takeFrame returns the next frame. After it returns nil, the writer must exit.
 func (c *connection) takeFrame() *korvelv1.ClientFrame {
 	c.mutex.Lock()
-	c.isWriting = c.queue.canSend()
+	c.isWriting = c.canSend()
 	if !c.isWriting {
 		c.mutex.Unlock()
 		return nil
 	}
 	requests, fragment := c.queue.takeFrame()
+	acknowledgement := c.acknowledgement
+	c.acknowledgement = nil
 	c.mutex.Unlock()
 	frame := buildFrame(requests)
-	frame.Fragment = fragment
+	frame.Fragment, frame.AcknowledgedOffset = fragment, acknowledgement
 	return frame
 }

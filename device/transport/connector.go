@@ -12,7 +12,10 @@ import (
 
 const (
 	defaultRebalancePeriod = 2 * time.Minute
-	// A client stays on another node for at least this fraction of the rebalance period.
+	// The other nodes are short of capacity until a client returns, so its period starts at minReturnPeriod.
+	// It grows by an eighth with each attempt, and fourfold if the node had to refuse a completed handshake.
+	minReturnPeriod = 3 * time.Second
+	// A client stays on another node for at least this fraction of the period.
 	minRebalanceDivisor = 8
 	// A connection that ends after minStableUptime starts a new series of failures.
 	minStableUptime = time.Second
@@ -29,13 +32,13 @@ type connector struct {
 	readTimeout                 time.Duration
 	minUnavailableUptime        time.Duration
 	failureCount, isolatedCount int
-	congestionEnd               time.Time
+	returnPeriod                time.Duration
 }
 
 func newConnector(client *Client) *connector {
 	nodes := newDialer(client.config)
 	client.preferredAddress.Store(new(nodes.preferredAddress))
-	return &connector{client: client, nodes: nodes, readTimeout: minReadTimeout}
+	return &connector{client: client, nodes: nodes, readTimeout: minReadTimeout, returnPeriod: minReturnPeriod}
 }
 
 // maintainConnection runs until the Client is closed.
@@ -62,7 +65,6 @@ func (c *connector) newConnection() *connection {
 	conn := newConnection(c.client.ctx)
 	conn.minIsolatedUptime = computeMinIsolatedUptime(c.isolatedCount, len(c.nodes.addresses))
 	conn.minUnavailableUptime = c.minUnavailableUptime
-	conn.notificationsOnly = time.Now().Before(c.congestionEnd)
 	return conn
 }
 
@@ -134,12 +136,15 @@ func (c *connector) replaceSilentNode(conn *connection) *connection {
 // scheduleRebalance returns nil if conn is to the preferred node.
 func (c *connector) scheduleRebalance(conn *connection) <-chan time.Time {
 	if conn.address == c.nodes.preferredAddress {
+		c.returnPeriod = minReturnPeriod
 		return nil
 	}
 	period := c.client.config.RebalancePeriod
 	if period <= 0 {
 		period = defaultRebalancePeriod
 	}
+	period = min(period, c.returnPeriod)
+	c.returnPeriod = period + period/8
 	return time.After(period - backoff.DrawJitter(period-period/minRebalanceDivisor))
 }
 
@@ -155,6 +160,9 @@ func (c *connector) returnToPreferredNode(conn *connection) *connection {
 	defer cancel()
 	keepSuccessor := context.AfterFunc(ctx, func() { successor.cancel(errConnectionUnused) })
 	if !c.openConnection(successor, c.nodes.selectPreferredNode()) {
+		if errors.Is(context.Cause(successor.ctx), errNodeIsolated) {
+			c.returnPeriod *= 4
+		}
 		return nil
 	}
 	if _, refusal := session.transmit(ctx, successor, session.buildAuthentication(successor)); refusal != nil || !keepSuccessor() {
@@ -183,7 +191,5 @@ func (c *connector) recordFailure(conn *connection) {
 	case errors.Is(err, errNodeUnavailable):
 		// If every node refuses, reconnecting only adds to their load.
 		c.minUnavailableUptime = min(2*(c.minUnavailableUptime+unavailableTimeout), maxReadTimeout)
-	case errors.Is(err, errPushCongestion):
-		c.congestionEnd = time.Now().Add(congestionDuration)
 	}
 }

@@ -197,7 +197,3 @@ func (c *connection) getUptime() time.Duration {
 	}
 	return traffic.ReadClock() - c.health.startTime
 }
-
-func (c *connection) sendPing() <-chan *korvelv1.Response {
-	return c.enqueue(c.ctx, buildPing(), callOptions{hasPriority: true})
-}

@@ -35,7 +35,8 @@ func (d *dialer) adoptHomes(homes []string, currentAddress string) (isChanged bo
 		rand.Shuffle(len(homes), reflect.Swapper(homes))
 	}
 	index := slices.IndexFunc(homes, func(address string) bool { return slices.Contains(d.addresses, address) })
-	isChanged = index >= 0 && !slices.Contains(homes, d.preferredAddress)
+	// A node names the home in its own zone first, so a displaced client that followed it would never return.
+	isChanged = index >= 0 && currentAddress == d.preferredAddress && !slices.Contains(homes, d.preferredAddress)
 	if isChanged {
 		d.preferredAddress = homes[index]
 	}
@@ -72,7 +73,8 @@ func (c *connector) adoptHomes(homes []string, conn *connection) (isChanged bool
 func (c *connector) followRedirection(conn *connection) (successor *connection, retry <-chan time.Time) {
 	switch {
 	case c.client.countSessions() > 1:
-		c.adoptHomes([]string{conn.address}, conn)
+		c.nodes.preferredAddress = conn.address
+		c.adoptHomes(nil, conn)
 		return nil, nil
 	case conn.hasPendingRequests():
 		return nil, c.scheduleRedirection(conn)

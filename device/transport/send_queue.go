@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"slices"
-	"time"
 
 	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -16,11 +15,6 @@ const (
 	maxWholeUploadBytes = 8 << 10
 	framesPerWindow     = 4
 )
-
-// uploadPolicy bounds the uploads that are in socket buffers and on the link, where no request can pass them.
-var uploadPolicy = traffic.WindowPolicy{
-	TargetDelay: 250 * time.Millisecond, MinSize: 4 << 10, InitialSize: 16 << 10, MaxSize: 16 << 20,
-}
 
 type queuedRequest struct {
 	*korvelv1.Request
@@ -62,14 +56,15 @@ type sendQueue struct {
 	priority, normal, uploads []queuedRequest
 
 	// fragmented is the encoding of uploads[0] once fragmentOffset bytes of it are sent.
-	fragmented                                   []byte
-	fragmentOffset                               int
+	fragmented     []byte
+	fragmentOffset int
+	// window bounds the uploads that are in socket buffers and on the link, where no request can pass them.
 	window                                       traffic.Window
 	sentOffset, probedOffset, acknowledgedOffset int64
 }
 
 func newSendQueue() sendQueue {
-	return sendQueue{pending: map[uint64]pendingRequest{}, window: traffic.NewWindow(uploadPolicy)}
+	return sendQueue{pending: map[uint64]pendingRequest{}, window: traffic.NewWindow(traffic.DeviceLinkPolicy)}
 }
 
 // addRequest assigns request an ID and returns the channel that receives its response.
@@ -122,7 +117,7 @@ func (q *sendQueue) canSend() bool {
 }
 
 // takeFrame dequeues about targetFrameBytes, the most urgent first.
-func (q *sendQueue) takeFrame() (requests []*korvelv1.Request, fragment *korvelv1.RequestFragment) {
+func (q *sendQueue) takeFrame() (requests []*korvelv1.Request, fragment *korvelv1.Fragment) {
 	byteCount := 0
 	for _, queue := range []*[]queuedRequest{&q.priority, &q.normal} {
 		for len(*queue) > 0 && byteCount < targetFrameBytes {
@@ -171,12 +166,12 @@ func (q *sendQueue) finishUpload(byteCount int) (_ *korvelv1.Request, isAwaited 
 	return request.Request, isAwaited
 }
 
-func (q *sendQueue) takeFragment(maxBytes int) *korvelv1.RequestFragment {
+func (q *sendQueue) takeFragment(maxBytes int) *korvelv1.Fragment {
 	if q.fragmented == nil {
 		q.fragmented, _ = q.uploads[0].MarshalVT() // The generated encoder has no failure case.
 	}
 	end := min(q.fragmentOffset+maxBytes, len(q.fragmented))
-	fragment := &korvelv1.RequestFragment{
+	fragment := &korvelv1.Fragment{
 		Offset: uint32(q.fragmentOffset), Data: q.fragmented[q.fragmentOffset:end], IsLast: end == len(q.fragmented),
 	}
 	if fragment.IsLast {

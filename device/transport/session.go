@@ -96,7 +96,6 @@ func (s *Session) buildAuthentication(conn *connection) *korvelv1.Request {
 			User:                 s.user,
 			DeviceKey:            s.getPublicKey(),
 			Signature:            ed25519.Sign(s.key, korvelv1.BuildAuthenticationMessage(conn.hello.Challenge, s.user)),
-			NotificationsOnly:    conn.notificationsOnly,
 			AcceptsHomeAddresses: len(s.client.config.Addresses) > 1 && s.client.countSessions() == 1,
 		},
 	}}

@@ -50,6 +50,8 @@ type route struct {
 	calls       map[*call]struct{}
 	probing     []shard.NodeID // have an unanswered probe
 	isSearching bool
+	// silentTicks counts from the leader's last reply.
+	silentTicks int
 }
 
 func (r *route) startCall(c *call) {
@@ -107,6 +109,7 @@ func (r *route) finishAttempt(c *call, attempt int, reply []byte, transportError
 		return
 	}
 	delete(r.calls, c)
+	r.silentTicks = 0
 	r.mutex.Unlock()
 	if c.mayBeApplied && errors.Is(err, shard.ErrNotApplied) {
 		err = &classifiedError{shard.ErrOutcomeUnknown, "outcome unknown: the reply was lost and the retry was refused: " + err.Error()}
@@ -122,17 +125,26 @@ func (r *route) failCall(c *call, cause error) {
 	c.callback(nil, fmt.Errorf("%w: shard %s is unavailable: %w", outcome, r.id, cause))
 }
 
+// isExpired lets a call with a deadline wait for a leader that answers others. Its work may be done
+// already, and the caller would repeat it.
+func (r *route) isExpired(c *call) bool {
+	deadline := c.message.Deadline
+	if c.destination == 0 {
+		return c.ageTicks > callTimeoutTicks || deadline.HasPassed()
+	}
+	return c.ageTicks > callTimeoutTicks && (deadline == 0 || deadline.HasPassed() || r.silentTicks > callTimeoutTicks)
+}
+
 // checkCalls fails expired calls, and probes for a new leader if a call is
 // slow, because a paused or partitioned leader returns no error.
 func (r *route) checkCalls() {
 	var expired []*call
 	hasSlowCall := false
 	r.mutex.Lock()
+	r.silentTicks++
 	for c := range r.calls {
 		c.ageTicks++
-		// A call that is at a leader outlives its deadline, because the work may be done already.
-		isExpired := c.ageTicks > callTimeoutTicks || c.destination == 0 && c.message.Deadline.HasPassed()
-		if isExpired || c.ctx.Err() != nil || r.node.ctx.Err() != nil {
+		if r.isExpired(c) || c.ctx.Err() != nil || r.node.ctx.Err() != nil {
 			delete(r.calls, c)
 			expired = append(expired, c)
 		}

@@ -40,7 +40,7 @@ func (d *outlierDetector) checkLoad(delay time.Duration, peerDelays []time.Durat
 	case hasSpareCapacity:
 		d.score, d.remainingCheckCount = max(d.score-1, 0), max(d.remainingCheckCount-1, 0)
 	default:
-		d.score, d.remainingCheckCount = max(d.score-1, 0), d.remainingCheckCount*7/8
+		d.score, d.remainingCheckCount = max(d.score-1, 0), d.remainingCheckCount*15/16
 	}
 	switch {
 	case d.score == minOutlierScore:

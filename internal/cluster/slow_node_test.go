@@ -25,7 +25,7 @@ func TestOnlyALastingOutlierShedsWork(t *testing.T) {
 		{"relieved node", recoveryCheckCount - 1, fast, idlePeers, traffic.LoadRecovering},
 		{"recovered node", 1, fast, idlePeers, traffic.LoadNormal},
 		{"slow again", minOutlierScore, slow, idlePeers, traffic.LoadShedding},
-		{"peers need its capacity", 32, fast, busyPeers, traffic.LoadNormal},
+		{"peers need its capacity", 60, fast, busyPeers, traffic.LoadNormal},
 	} {
 		var state traffic.LoadState
 		for range step.checkCount {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/device/transport/grpctransport"
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/sim/link"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -17,14 +19,26 @@ import (
 // slowLinkMbit is 12 kB a second.
 const slowLinkMbit = 0.096
 
-func TestRevocationPassesSlowUploadWhichCompletes(t *testing.T) {
-	s := newScenario(t, nil)
+func (s *scenario) openSlowPhoneAfterTheft() *fixture.Device {
 	phone := s.linkDevice("phone", withoutKeyPackagePool)
 	s.createGroups(2)
 	s.closeWhenCurrent(phone)
 	s.stealLaptop()
 	phone = s.openDevice("phone", phone.Config.Store, withoutKeyPackagePool, s.withLink(100*time.Millisecond, slowLinkMbit))
 	s.requireNoError(phone.Sync(s.ctx))
+	return phone
+}
+
+func (s *scenario) revokeAndWatch(phone *fixture.Device) {
+	start := time.Now()
+	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+	s.requireSuccess(phone.WatchRevocation(s.ctx, s.laptop.ID(), nil))
+	s.t.Logf("the revocation took %v", time.Since(start))
+}
+
+func TestRevocationPassesSlowUploadWhichCompletes(t *testing.T) {
+	s := newScenario(t, nil)
+	phone := s.openSlowPhoneAfterTheft()
 	body, sent := make([]byte, 60_000), make(chan error, 1)
 	rand.Read(body)
 	go func() {
@@ -32,14 +46,11 @@ func TestRevocationPassesSlowUploadWhichCompletes(t *testing.T) {
 		sent <- err
 	}()
 	time.Sleep(time.Second)
-	start := time.Now()
-	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
-	s.requireSuccess(phone.WatchRevocation(s.ctx, s.laptop.ID(), func(*korvelv1.RevocationStatus) {}))
-	if t.Logf("the revocation took %v", time.Since(start)); len(sent) > 0 {
+	s.revokeAndWatch(phone)
+	if len(sent) > 0 {
 		t.Error("the revocation waited for the upload")
 	}
 	s.requireNoError(<-sent)
-	t.Logf("the upload took %v", time.Since(start))
 	for len(s.waitForEvent(s.colleague, deviceengine.EventMessage).Plaintext) != len(body) {
 	}
 }
@@ -83,5 +94,23 @@ func TestClientThatOffersHTTP2ConnectsAndResumesTLS(t *testing.T) {
 				t.Error("the second connection did not resume the TLS session")
 			}
 		})
+	}
+}
+
+func TestRevocationPassesBacklogOfSlowLink(t *testing.T) {
+	const messageCount = 3
+	s := newScenario(t, nil)
+	phone := s.openSlowPhoneAfterTheft()
+	for range messageCount {
+		s.requireSuccess(s.colleague.Send(s.ctx, s.groups[0], make([]byte, 250_000)))
+	}
+	time.Sleep(time.Second)
+	s.revokeAndWatch(phone)
+	ctx, cancel := context.WithTimeout(s.ctx, 100*time.Millisecond)
+	defer cancel()
+	for event, err := phone.Receive(ctx); err == nil; event, err = phone.Receive(ctx) {
+		if len(event.Plaintext) == 250_000 {
+			t.Fatal("the revocation waited for the backlog")
+		}
 	}
 }

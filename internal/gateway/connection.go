@@ -14,6 +14,7 @@ import (
 	"korvel.example/korvel/internal/gateway/flowcontrol"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -97,9 +98,9 @@ func (c *connection) sendHello() {
 	hello := c.gateway.buildHello()
 	hello.AcceptsFragments = true
 	hello.Challenge, hello.NodeId = c.challenge[:], uint64(c.gateway.router.NodeID())
-	c.outbox.sendField(fieldHello, wirefield.EncodeMessage(hello), nil)
+	c.outbox.sendFieldInClass(traffic.Control, fieldHello, wirefield.EncodeMessage(hello), nil)
 	if c.gateway.refusesClients.Load() {
-		c.outbox.sendField(fieldIsolation, nil, nil)
+		c.outbox.sendFieldInClass(traffic.Control, fieldIsolation, nil, nil)
 	}
 }
 
@@ -127,6 +128,9 @@ func (c *connection) handleFrame(frame []byte, readError error) {
 }
 
 func (c *connection) handleField(field wireField) error {
+	if field.number == fieldAcknowledgedOffset {
+		c.outbox.acknowledgeOutput(field.varint)
+	}
 	if field.number == fieldFragment {
 		return c.handleFragment(field.bytes)
 	}
@@ -166,7 +170,7 @@ func (c *connection) handleRequest(r request) *korvelv1.Error {
 	case len(r.encoded) > r.kind.maxBytes:
 		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the %s request has %d bytes, the limit is %d", r.kind.name, len(r.encoded), r.kind.maxBytes)
 	case r.kind.name == "ping":
-		c.outbox.sendResponse(r.id, nil)
+		c.outbox.sendResponseInClass(traffic.Control, r.id, nil)
 		return nil
 	case r.kind.name == "close_session":
 		c.closeSession(r.sessionID)

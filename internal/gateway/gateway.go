@@ -106,7 +106,7 @@ func Start(config Config) *Gateway {
 	}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.flow = flowcontrol.NewController(flowcontrol.Config{
-		Layout: g.layout, MaxBytes: g.limits.MaxRequestBytes, CoreCount: max(1, config.CoreCount), Link: g.link,
+		Layout: g.layout, MaxBytes: g.limits.MaxRequestBytes, Link: g.link,
 		CountPushes: func() (int64, int64) { return g.hub.CountPushes() }, ExchangePushLag: config.ExchangePushLag,
 	})
 	g.metrics, g.chunks, g.flusher = newMetrics(), newChunkCache(), newFlusher()

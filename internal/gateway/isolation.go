@@ -62,6 +62,6 @@ func announceIsolation(connections map[*connection]bool, maxCount int) {
 		if maxCount--; maxCount < 0 {
 			return
 		}
-		c.outbox.sendField(fieldIsolation, nil, nil)
+		c.outbox.sendFieldInClass(traffic.Control, fieldIsolation, nil, nil)
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/traffic"
 	"korvel.example/korvel/internal/wirefield"
 )
 
@@ -31,12 +33,17 @@ type outbox struct {
 	connection *connection
 	byteCount  atomic.Int64 // queued or being written
 	pushes     *fanout.Queue
+	// uploadTime is when a long frame, behind which acknowledgements wait, last made progress.
+	uploadTime atomic.Int64
 
 	mutex      sync.Mutex
 	fullFrames [][]byte
 	frame      []byte
-	isWriting  bool
-	isClosed   bool
+	// urgentFrames pass the other frames and the window.
+	urgentFrames [][]byte
+	window       outputWindow
+	isWriting    bool
+	isClosed     bool
 	// flushTime is when the flusher starts a writer, or 0.
 	flushTime time.Duration
 	credits   [len(pushQueues)]pushCredit
@@ -52,8 +59,12 @@ func (o *outbox) exceedsBacklog(limit int64) bool {
 }
 
 func (o *outbox) sendResponse(id uint64, response []byte) {
+	o.sendResponseInClass(traffic.Interactive, id, response)
+}
+
+func (o *outbox) sendResponseInClass(class traffic.Class, id uint64, response []byte) {
 	var buffer [16]byte
-	o.sendField(fieldResponses, response, wirefield.AppendVarint(buffer[:0], fieldResponseID, id))
+	o.sendFieldInClass(class, fieldResponses, response, wirefield.AppendVarint(buffer[:0], fieldResponseID, id))
 }
 
 func (o *outbox) sendError(id uint64, err error) {
@@ -62,13 +73,17 @@ func (o *outbox) sendError(id uint64, err error) {
 
 // sendField queues one field of a ServerFrame and starts writing immediately.
 func (o *outbox) sendField(number protowire.Number, body, suffix []byte) {
+	o.sendFieldInClass(traffic.Interactive, number, body, suffix)
+}
+
+func (o *outbox) sendFieldInClass(class traffic.Class, number protowire.Number, body, suffix []byte) {
 	if o.byteCount.Load() > maxBacklogBytes {
 		o.connection.cancel(fmt.Errorf("%w: more than %d bytes of output are unread", errSlowReader, maxBacklogBytes))
 		return
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.appendField(number, body, suffix)
+	o.appendField(class, number, body, suffix)
 	o.startWriter()
 }
 
@@ -85,17 +100,23 @@ func (o *outbox) endFrameLocked() {
 	}
 }
 
-func (o *outbox) appendField(number protowire.Number, body, suffix []byte) {
+func (o *outbox) appendField(class traffic.Class, number protowire.Number, body, suffix []byte) {
 	if o.isClosed {
 		return
 	}
-	if len(o.frame)+len(body) > targetFrameBytes {
+	frame := &o.frame
+	if class != traffic.Interactive {
+		if count := len(o.urgentFrames); count == 0 || len(o.urgentFrames[count-1])+len(body) > targetFrameBytes {
+			o.urgentFrames = append(o.urgentFrames, nil)
+		}
+		frame = &o.urgentFrames[len(o.urgentFrames)-1]
+	} else if len(o.frame)+len(body) > targetFrameBytes {
 		o.endFrameLocked()
 	}
-	previousSize := len(o.frame)
-	o.frame = growFrame(o.frame, previousSize+len(body)+len(suffix)+maxFieldHeaderBytes)
-	o.frame = wirefield.AppendMessage(o.frame, number, body, suffix)
-	o.addBytes(len(o.frame) - previousSize)
+	previousSize := len(*frame)
+	*frame = growFrame(*frame, previousSize+len(body)+len(suffix)+maxFieldHeaderBytes)
+	*frame = wirefield.AppendMessage(*frame, number, body, suffix)
+	o.addBytes(len(*frame) - previousSize)
 }
 
 func (o *outbox) addBytes(count int) {
@@ -143,36 +164,36 @@ func (o *outbox) flushIfDue(now time.Duration) {
 }
 
 func (o *outbox) writeFrames() {
-	for frame := o.takeFrame(); frame != nil; frame = o.takeFrame() {
+	for frame, releasedBytes := o.takeFrame(); frame != nil; frame, releasedBytes = o.takeFrame() {
 		if err := o.connection.stream.WriteFrame(frame); err != nil {
 			o.connection.cancel(err)
 			o.close()
 		}
-		o.addBytes(-len(frame))
+		o.addBytes(-releasedBytes)
 		o.connection.gateway.metrics.sentBytes.Add(float64(len(frame)))
 		releaseFrame(frame)
 	}
 }
 
-// takeFrame returns the oldest frame. After it returns nil, the writer must exit.
-func (o *outbox) takeFrame() (frame []byte) {
+// takeFrame returns the next frame, and the queued bytes that writing it releases. After it returns
+// nil, the writer must exit.
+func (o *outbox) takeFrame() (frame []byte, releasedBytes int) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if len(o.fullFrames) > 0 {
-		frame, o.fullFrames[0] = o.fullFrames[0], nil
-		o.fullFrames = o.fullFrames[1:]
-		return frame
-	}
 	now := readClock()
 	needsRetry := o.drainPushes(now)
-	if frame, o.frame = o.frame, nil; frame != nil {
-		return frame
+	if len(o.urgentFrames) > 0 {
+		frame, o.urgentFrames[0], o.urgentFrames = o.urgentFrames[0], nil, o.urgentFrames[1:]
+		return frame, len(frame)
 	}
-	o.isWriting = false
+	frame, releasedBytes = o.takeOrdinaryFrame(now)
+	o.isWriting = frame != nil
 	if needsRetry {
 		o.scheduleWriter(now, fanout.RetryDelay)
+	} else if !o.window.hasSpace() && !o.isClosed {
+		o.scheduleWriter(now, writeTimeout)
 	}
-	return nil
+	return frame, releasedBytes
 }
 
 // close discards all output.
@@ -180,9 +201,9 @@ func (o *outbox) close() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.endFrameLocked()
-	for _, frame := range o.fullFrames {
+	for _, frame := range slices.Concat(o.urgentFrames, o.fullFrames) {
 		o.addBytes(-len(frame))
 	}
-	o.fullFrames, o.isClosed = nil, true
+	o.urgentFrames, o.fullFrames, o.isClosed = nil, nil, true
 	o.pushes.Close()
 }

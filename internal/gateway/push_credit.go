@@ -6,6 +6,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/wirefield"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // pushCredit is a connection's one request to a queue of the node's link. The outbox's mutex guards it.
@@ -14,6 +16,8 @@ type pushCredit struct {
 	// unusedBytes is the requested size minus that of the pushes appended under it.
 	unusedBytes int
 }
+
+var fieldAccountUpdates = wirefield.FindNumber(&korvelv1.ServerFrame{}, "account_updates")
 
 var pushQueues = [...]traffic.Queue{traffic.QueuePush, traffic.QueueCatchUp}
 
@@ -36,6 +40,9 @@ func (o *outbox) RequestCredit(queue traffic.Queue, byteCount int) bool {
 	g, credit := o.connection.gateway, &o.credits[0]
 	if queue == pushQueues[1] {
 		credit = &o.credits[1]
+	}
+	if len(o.fullFrames) > 0 || !o.window.hasSpace() {
+		return false
 	}
 	// Each of thousands of connections would hold its own copy of a large record.
 	if byteCount > targetFrameBytes && g.outputBytes.Load() > g.limits.MaxOutputBytes/2 {
@@ -64,7 +71,11 @@ func (o *outbox) useCredit(credit *pushCredit) {
 
 // AppendPush implements fanout.Connection.
 func (o *outbox) AppendPush(number protowire.Number, body, suffix []byte) {
-	o.appendField(number, body, suffix)
+	class := traffic.Interactive
+	if number == fieldAccountUpdates {
+		class = traffic.Revocation
+	}
+	o.appendField(class, number, body, suffix)
 	if o.chargedCredit != nil {
 		o.chargedCredit.unusedBytes -= len(body) + len(suffix)
 	}

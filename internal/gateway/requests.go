@@ -222,7 +222,7 @@ func (c *forwardedCall) refuse(refusal *korvelv1.Error) {
 func (c *forwardedCall) respond(response []byte) {
 	connection := c.session.connection
 	connection.gateway.metrics.requestDurations[c.kind].Observe(c.ticket.GetAge().Seconds())
-	connection.outbox.sendResponse(c.id, response)
+	connection.outbox.sendResponseInClass(c.class, c.id, response)
 	c.ticket.Release(c.isServed)
 	c.span.End(!c.isServed)
 	if c.finish != nil {

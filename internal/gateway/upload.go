@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/traffic"
 	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -19,7 +20,7 @@ var (
 
 // handleFragment charges an unfinished request to the same budget as a partly received frame.
 func (c *connection) handleFragment(encoded []byte) error {
-	var fragment korvelv1.RequestFragment
+	var fragment korvelv1.Fragment
 	if err := fragment.UnmarshalVT(encoded); err != nil {
 		return fmt.Errorf("fragment: %w", err)
 	}
@@ -93,7 +94,8 @@ func (m *uploadMonitor) recordInput() {
 	}
 	m.reportTime.Store(int64(now + progressInterval))
 	if o := m.outbox.Load(); o != nil && reportTime != 0 {
-		o.sendField(fieldUploadProgress, nil, nil)
+		o.uploadTime.Store(int64(now))
+		o.sendFieldInClass(traffic.Control, fieldUploadProgress, nil, nil)
 	}
 }
 

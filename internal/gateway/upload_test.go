@@ -14,7 +14,7 @@ func TestInvalidFragmentEndsConnectionAndReleasesItsMemory(t *testing.T) {
 		runWithGateway(t, Limits{MaxInputBytes: 1}, func(t *testing.T, _ *backend, g *Gateway) {
 			client := connectClient(t, g)
 			for _, offset := range []uint32{0, secondOffset} {
-				fragment := &korvelv1.RequestFragment{Offset: offset, Data: make([]byte, fragmentBytes)}
+				fragment := &korvelv1.Fragment{Offset: offset, Data: make([]byte, fragmentBytes)}
 				frame, _ := (&korvelv1.ClientFrame{Fragment: fragment}).MarshalVT()
 				client.input <- frame
 			}

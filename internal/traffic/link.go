@@ -9,6 +9,7 @@ const (
 	// probesPerWindow is the number of probes in flight on a full link.
 	probesPerWindow      = 8
 	writesPerWindow      = 4
+	minWriteBytes        = 16 << 10
 	minProbeSpacingBytes = 6 << 10
 	// While writes wait and nothing is acknowledged, a probe is repeated after a delay that doubles
 	// between these bounds.
@@ -36,7 +37,7 @@ const (
 )
 
 // queueWeights are the shares of a full link among the queues that have waiting writes.
-var queueWeights = [QueueCount]float64{QueuePeer: 32, QueueResponse: 4, QueuePush: 12, QueueCatchUp: 2, QueueBulk: 2}
+var queueWeights = [QueueCount]float64{QueuePeer: 12, QueueResponse: 4, QueuePush: 12, QueueCatchUp: 2, QueueBulk: 3}
 
 // String returns the label of q in metrics.
 func (q Queue) String() string {
@@ -46,9 +47,12 @@ func (q Queue) String() string {
 // The policies of the two bottlenecks between nodes. The delay to one peer includes that of the node's
 // own link, so its target is higher: otherwise pushes to devices would displace the traffic to peers.
 var (
-	NodeLinkPolicy = WindowPolicy{5 * time.Millisecond, 16 << 10, 1 << 20, 64 << 20, 10 * time.Millisecond}
-	PeerLinkPolicy = WindowPolicy{20 * time.Millisecond, 16 << 10, 1 << 20, 64 << 20, 10 * time.Millisecond}
+	NodeLinkPolicy = WindowPolicy{10 * time.Millisecond, 16 << 10, 1 << 20, 64 << 20, 10 * time.Millisecond}
+	PeerLinkPolicy = WindowPolicy{40 * time.Millisecond, 32 << 10, 1 << 20, 64 << 20, 10 * time.Millisecond}
 )
+
+// DeviceLinkPolicy is that of each direction of a device's connection.
+var DeviceLinkPolicy = WindowPolicy{TargetDelay: 250 * time.Millisecond, MinSize: 4 << 10, InitialSize: 24 << 10, MaxSize: 16 << 20}
 
 // Probe marks a position in the bytes that a Link has granted.
 type Probe struct {
@@ -133,7 +137,7 @@ func (l *Link) CorrectWrite(queue Queue, extraBytes int) {
 func (l *Link) GetWriteSize() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return int(l.window.GetSize() / writesPerWindow)
+	return max(int(l.window.GetSize()/writesPerWindow), minWriteBytes)
 }
 
 // AcknowledgeProbe records that probe has passed the bottleneck, after waiting there for delay.

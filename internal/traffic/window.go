@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	// A queue is standing if every sample of an interval shows it. An interval has at least this
-	// duration, a round trip and this number of samples,
-	// so neither a burst nor one late thread is taken for congestion.
+	// An interval lasts at least this duration, a round trip and this number of samples, so that neither a
+	// burst nor one late thread is taken for congestion.
 	minIntervalDuration = 50 * time.Millisecond
 	minIntervalSamples  = 4
 	// A window doubles in each round trip only after this many intervals without a standing queue.
@@ -45,9 +44,10 @@ type Sample struct {
 // bottleneck is busy and its queue is near the target. It does no I/O and is not safe for concurrent use.
 //
 // By Little's law, a sample implies a rate of InFlight per round trip, and so the size at which the
-// queue would be at the target. The window rises to that size at once, and falls to it only after an
-// interval with a standing queue. A delay that remains at the minimum size has another cause, and
-// becomes part of the base delay.
+// queue would be at the target. The window falls towards that size after an interval in which over three
+// quarters of the samples exceed the target, and grows by up to a quarter if half are within it. Long
+// after a decrease it doubles in each round trip instead. A delay that remains at the minimum size has
+// another cause, and becomes part of the base delay.
 type Window struct {
 	policy    WindowPolicy
 	size      int64
@@ -60,11 +60,11 @@ type Window struct {
 }
 
 type windowInterval struct {
-	hasShortQueue             bool
-	endTime                   time.Duration
-	sampleCount               int
+	endTime time.Duration
+	// shortCount is the number of samples within the target.
+	sampleCount, shortCount   int64
 	minDelay                  time.Duration
-	maxInFlight, maxIdealSize int64
+	maxInFlight, idealSizeSum int64
 }
 
 // NewWindow returns a Window of policy.InitialSize.
@@ -84,23 +84,20 @@ func (w *Window) AddSample(sample Sample) {
 	delay := sample.Delay - w.baseDelay
 	roundTrip := max(sample.ReplyTime-sample.SendTime, delay, time.Microsecond)
 	target := max(w.policy.TargetDelay, (roundTrip-delay)/roundTripTargetDivisor)
-	gain := min(2, float64(roundTrip-delay+target)/float64(roundTrip))
-	if delay < target/4 && w.cautiousIntervalCount == 0 {
-		gain = 2
-	}
-	idealSize := int64(gain * float64(sample.InFlight))
-	if delay < target {
-		w.size = min(max(w.size, idealSize), 2*w.size, w.policy.MaxSize)
-	}
 	interval := &w.interval
 	if interval.sampleCount == 0 {
 		*interval = windowInterval{endTime: sample.ReplyTime + max(minIntervalDuration, roundTrip-delay), minDelay: delay}
 	}
 	interval.sampleCount++
-	interval.hasShortQueue = interval.hasShortQueue || delay <= target
+	if delay <= target {
+		interval.shortCount++
+	}
 	interval.minDelay = min(interval.minDelay, delay)
 	interval.maxInFlight = max(interval.maxInFlight, sample.InFlight)
-	interval.maxIdealSize = max(interval.maxIdealSize, idealSize)
+	interval.idealSizeSum += int64(min(1, float64(roundTrip-delay+target)/float64(roundTrip)) * float64(sample.InFlight))
+	if w.cautiousIntervalCount == 0 && delay <= target/2 && 2*interval.shortCount > interval.sampleCount {
+		w.size = min(max(w.size, 2*sample.InFlight), 2*w.size, w.policy.MaxSize)
+	}
 	if interval.sampleCount >= minIntervalSamples && sample.ReplyTime >= interval.endTime {
 		w.finishInterval(sample.ReplyTime)
 	}
@@ -108,16 +105,27 @@ func (w *Window) AddSample(sample Sample) {
 
 func (w *Window) finishInterval(now time.Duration) {
 	switch interval := w.interval; {
-	case interval.hasShortQueue:
+	case 2*interval.shortCount >= interval.sampleCount:
 		w.cautiousIntervalCount = max(0, w.cautiousIntervalCount-1)
+		usedSize := min(w.size, interval.maxInFlight)
+		w.size = min(max(w.size, usedSize+usedSize*interval.shortCount/interval.sampleCount/4), w.policy.MaxSize)
+	case 4*interval.shortCount >= interval.sampleCount:
 	case w.size == w.policy.MinSize:
 		limit := max(cmp.Or(w.policy.MaxForeignDelay, math.MaxInt64), w.baseDelay+slowBaseDelayStep)
 		w.baseDelay = min(w.baseDelay+interval.minDelay/baseDelayDivisor, limit)
 	default:
-		size := min(w.size, max(interval.maxIdealSize, min(w.size, interval.maxInFlight)/2))
-		// Larger windows give up a larger part, so those that share a bottleneck converge.
-		w.size = w.policy.MinSize + max(0, size-w.policy.MinSize)*15/16
-		w.decreaseTime, w.cautiousIntervalCount = now, slowStartIntervalCount
+		w.reduceSize(max(interval.idealSizeSum/interval.sampleCount, min(w.size, interval.maxInFlight)/2), now)
 	}
 	w.interval.sampleCount = 0
+}
+
+// HalveSize reacts to congestion that the samples do not show.
+func (w *Window) HalveSize(now time.Duration) {
+	w.reduceSize(min(w.size, w.interval.maxInFlight)/2, now)
+}
+
+func (w *Window) reduceSize(size int64, now time.Duration) {
+	// Larger windows give up a larger part, so those that share a bottleneck converge.
+	w.size = w.policy.MinSize + max(0, min(size, w.size)-w.policy.MinSize)*15/16
+	w.decreaseTime, w.cautiousIntervalCount = now, slowStartIntervalCount
 }

@@ -68,7 +68,7 @@ func startModelNode(ctx context.Context, config modelConfig) *modelNode {
 		})
 	}
 	n.controller = NewController(Config{
-		Layout: modelLayout, MaxBytes: 256 << 20, CoreCount: 1, Link: n.link,
+		Layout: modelLayout, MaxBytes: 256 << 20, Link: n.link,
 		CountPushes: func() (int64, int64) { return n.acceptedCount.Load(), n.deliveredCount.Load() },
 		ExchangePushLag: func(lag time.Duration) time.Duration {
 			if config.ignoresPushLag {

@@ -17,8 +17,7 @@ const groupBucketCount = 1 << 14
 type Config struct {
 	Layout shard.Layout
 	// MaxBytes is the size of the largest memory pools.
-	MaxBytes  int64
-	CoreCount int
+	MaxBytes int64
 	// Link is the node's. If it is not nil, the two functions are required.
 	Link *traffic.Link
 	// CountPushes returns the gateway's totals of the pushes that it has queued, and that it has written.
@@ -59,10 +58,9 @@ func NewController(config Config) *Controller {
 }
 
 func buildWindowPolicy(p policy, config Config) traffic.WindowPolicy {
-	minCount := max(MinWindowCount, p.minCountPerCore*int64(config.CoreCount)/int64(config.Layout.GroupShardCount))
-	initialSize := max(minCount, InitialWindowCount) * RequestOverheadBytes
+	const initialSize = InitialWindowCount * RequestOverheadBytes
 	return traffic.WindowPolicy{
-		TargetDelay: p.targetDelay, MinSize: minCount * RequestOverheadBytes,
+		TargetDelay: p.targetDelay, MinSize: MinWindowCount * RequestOverheadBytes,
 		InitialSize: initialSize, MaxSize: max(initialSize, config.MaxBytes/shardDivisor),
 	}
 }

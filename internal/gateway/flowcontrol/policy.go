@@ -53,9 +53,6 @@ type policy struct {
 	timeout time.Duration
 	// targetDelay is the latency that a window may add.
 	targetDelay time.Duration
-	// minCountPerCore is the sum of the minimum sizes of the windows of all group shards, in small requests.
-	// Fewer would not shorten a queue for the processors, and would starve a shard with a slow replica.
-	minCountPerCore int64
 	// causesPushes makes a request wait while the cluster is more than maxPushLag behind with its pushes.
 	causesPushes bool
 }
@@ -63,15 +60,15 @@ type policy struct {
 const second, millisecond = time.Second, time.Millisecond
 
 var policies = [kindCount]policy{
-	Revocation:     {traffic.Revocation, revocationPool, 1, 4, 30 * second, 0, 0, false},
-	Authentication: {traffic.Revocation, authenticationPool, 4, 8, 30 * second, 0, 0, false},
-	Subscription:   {traffic.Interactive, subscriptionPool, 1, 8, 30 * second, 0, 0, false},
-	LongPoll:       {traffic.Interactive, longPollPool, 4, 8, 30 * second, 0, 0, false},
-	Message:        {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 25 * millisecond, 64, true},
-	Read:           {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 25 * millisecond, 0, false},
-	Write:          {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 50 * millisecond, 0, false},
+	Revocation:     {traffic.Revocation, revocationPool, 1, 4, 30 * second, 0, false},
+	Authentication: {traffic.Revocation, authenticationPool, 4, 8, 30 * second, 0, false},
+	Subscription:   {traffic.Interactive, subscriptionPool, 1, 8, 30 * second, 0, false},
+	LongPoll:       {traffic.Interactive, longPollPool, 4, 8, 30 * second, 0, false},
+	Message:        {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 25 * millisecond, true},
+	Read:           {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 25 * millisecond, false},
+	Write:          {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 50 * millisecond, false},
 	// A commit that has waited for long has probably lost its epoch.
-	Commit: {traffic.Interactive, ordinaryPool, 1, 8, 10 * second, 50 * millisecond, 0, true},
+	Commit: {traffic.Interactive, ordinaryPool, 1, 8, 10 * second, 50 * millisecond, true},
 }
 
 // The policy that all kinds share.
@@ -83,13 +80,13 @@ const (
 	// StallTimeout is how long requests wait for a shard that serves none.
 	StallTimeout = 3 * time.Second
 	// MinWindowCount and InitialWindowCount are sizes of a window, in small requests.
-	MinWindowCount, InitialWindowCount = 4, 64
+	MinWindowCount, InitialWindowCount = 4, 32
 
 	shardDivisor, groupDivisor = 4, 16
 	// A session or group that has fairShareBytes in flight waits fairSharePenalty longer than others.
 	fairShareBytes   = 8 * RequestOverheadBytes
 	fairSharePenalty = 500 * time.Millisecond
-	maxPushLag       = 2 * time.Second
+	maxPushLag       = time.Second
 	// controlInterval is the resolution of the push lag and of the deadlines of waiting requests.
 	controlInterval = 100 * time.Millisecond
 )

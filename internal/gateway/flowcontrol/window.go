@@ -63,6 +63,7 @@ func (w *window) setPaused(isPaused bool, now time.Duration) {
 	defer w.mutex.Unlock()
 	if isPaused {
 		w.servedTime = now // the shard has not stalled
+		w.limit.HalveSize(now)
 	}
 	w.isPaused = isPaused
 	w.startDispatcher()

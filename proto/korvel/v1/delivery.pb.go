@@ -25,8 +25,12 @@ type ClientFrame struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Further requests: a ClientFrame of at most 128 KiB, without this field, as one Snappy block.
-	CompressedRequests []byte           `protobuf:"bytes,2,opt,name=compressed_requests,json=compressedRequests,proto3" json:"compressed_requests,omitempty"`
-	Fragment           *RequestFragment `protobuf:"bytes,3,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	CompressedRequests []byte `protobuf:"bytes,2,opt,name=compressed_requests,json=compressedRequests,proto3" json:"compressed_requests,omitempty"`
+	// A part of a Request. It requires Hello.accepts_fragments.
+	Fragment *Fragment `protobuf:"bytes,3,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	// The latest ServerFrame.probe_offset. By sending zero, a client undertakes to return each one at once and
+	// to join fragments. The node then limits its ordinary output to what the client's link carries.
+	AcknowledgedOffset *uint64 `protobuf:"varint,4,opt,name=acknowledged_offset,json=acknowledgedOffset,proto3,oneof" json:"acknowledged_offset,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -75,18 +79,25 @@ func (x *ClientFrame) GetCompressedRequests() []byte {
 	return nil
 }
 
-func (x *ClientFrame) GetFragment() *RequestFragment {
+func (x *ClientFrame) GetFragment() *Fragment {
 	if x != nil {
 		return x.Fragment
 	}
 	return nil
 }
 
-// RequestFragment is the next part of one encoded Request. Sending a large request in parts lets urgent
-// ones pass it on a slow link. It requires Hello.accepts_fragments.
-type RequestFragment struct {
+func (x *ClientFrame) GetAcknowledgedOffset() uint64 {
+	if x != nil && x.AcknowledgedOffset != nil {
+		return *x.AcknowledgedOffset
+	}
+	return 0
+}
+
+// Fragment is the next part of one encoded message. Sending a large one in parts lets urgent ones pass it
+// on a slow link.
+type Fragment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The position of data in the encoding. Zero discards an unfinished request.
+	// The position of data in the encoding. Zero discards an unfinished message.
 	Offset        uint32 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
 	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	IsLast        bool   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
@@ -94,20 +105,20 @@ type RequestFragment struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RequestFragment) Reset() {
-	*x = RequestFragment{}
+func (x *Fragment) Reset() {
+	*x = Fragment{}
 	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RequestFragment) String() string {
+func (x *Fragment) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RequestFragment) ProtoMessage() {}
+func (*Fragment) ProtoMessage() {}
 
-func (x *RequestFragment) ProtoReflect() protoreflect.Message {
+func (x *Fragment) ProtoReflect() protoreflect.Message {
 	mi := &file_proto_korvel_v1_delivery_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -119,26 +130,26 @@ func (x *RequestFragment) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RequestFragment.ProtoReflect.Descriptor instead.
-func (*RequestFragment) Descriptor() ([]byte, []int) {
+// Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
+func (*Fragment) Descriptor() ([]byte, []int) {
 	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *RequestFragment) GetOffset() uint32 {
+func (x *Fragment) GetOffset() uint32 {
 	if x != nil {
 		return x.Offset
 	}
 	return 0
 }
 
-func (x *RequestFragment) GetData() []byte {
+func (x *Fragment) GetData() []byte {
 	if x != nil {
 		return x.Data
 	}
 	return nil
 }
 
-func (x *RequestFragment) GetIsLast() bool {
+func (x *Fragment) GetIsLast() bool {
 	if x != nil {
 		return x.IsLast
 	}
@@ -153,7 +164,10 @@ type ServerFrame struct {
 	AccountUpdates []*AccountUpdate       `protobuf:"bytes,4,rep,name=account_updates,json=accountUpdates,proto3" json:"account_updates,omitempty"`
 	SessionEnds    []*SessionEnd          `protobuf:"bytes,5,rep,name=session_ends,json=sessionEnds,proto3" json:"session_ends,omitempty"`
 	Isolation      *Isolation             `protobuf:"bytes,6,opt,name=isolation,proto3" json:"isolation,omitempty"`
-	UploadProgress *UploadProgress        `protobuf:"bytes,15,opt,name=upload_progress,json=uploadProgress,proto3" json:"upload_progress,omitempty"`
+	// A part of a ServerFrame.
+	Fragment       *Fragment       `protobuf:"bytes,13,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	ProbeOffset    uint64          `protobuf:"varint,14,opt,name=probe_offset,json=probeOffset,proto3" json:"probe_offset,omitempty"`
+	UploadProgress *UploadProgress `protobuf:"bytes,15,opt,name=upload_progress,json=uploadProgress,proto3" json:"upload_progress,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -230,6 +244,20 @@ func (x *ServerFrame) GetIsolation() *Isolation {
 	return nil
 }
 
+func (x *ServerFrame) GetFragment() *Fragment {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *ServerFrame) GetProbeOffset() uint64 {
+	if x != nil {
+		return x.ProbeOffset
+	}
+	return 0
+}
+
 func (x *ServerFrame) GetUploadProgress() *UploadProgress {
 	if x != nil {
 		return x.UploadProgress
@@ -237,8 +265,8 @@ func (x *ServerFrame) GetUploadProgress() *UploadProgress {
 	return nil
 }
 
-// Isolation says that the node has not heard most of its peers for over a second. A client that
-// knows another node should move to it.
+// Isolation says that the node has not heard most of its peers for over a second, or is much slower
+// than they are. A client that knows another node should move to it.
 type Isolation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1643,22 +1671,26 @@ var File_proto_korvel_v1_delivery_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\n" +
-	"\x1eproto/korvel/v1/delivery.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xa6\x01\n" +
+	"\x1eproto/korvel/v1/delivery.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xed\x01\n" +
 	"\vClientFrame\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.korvel.v1.RequestR\brequests\x12/\n" +
-	"\x13compressed_requests\x18\x02 \x01(\fR\x12compressedRequests\x126\n" +
-	"\bfragment\x18\x03 \x01(\v2\x1a.korvel.v1.RequestFragmentR\bfragment\"V\n" +
-	"\x0fRequestFragment\x12\x16\n" +
+	"\x13compressed_requests\x18\x02 \x01(\fR\x12compressedRequests\x12/\n" +
+	"\bfragment\x18\x03 \x01(\v2\x13.korvel.v1.FragmentR\bfragment\x124\n" +
+	"\x13acknowledged_offset\x18\x04 \x01(\x04H\x00R\x12acknowledgedOffset\x88\x01\x01B\x16\n" +
+	"\x14_acknowledged_offset\"O\n" +
+	"\bFragment\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\x9a\x03\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xee\x03\n" +
 	"\vServerFrame\x12&\n" +
 	"\x05hello\x18\x01 \x01(\v2\x10.korvel.v1.HelloR\x05hello\x121\n" +
 	"\tresponses\x18\x02 \x03(\v2\x13.korvel.v1.ResponseR\tresponses\x12;\n" +
 	"\rgroup_updates\x18\x03 \x03(\v2\x16.korvel.v1.GroupUpdateR\fgroupUpdates\x12A\n" +
 	"\x0faccount_updates\x18\x04 \x03(\v2\x18.korvel.v1.AccountUpdateR\x0eaccountUpdates\x128\n" +
 	"\fsession_ends\x18\x05 \x03(\v2\x15.korvel.v1.SessionEndR\vsessionEnds\x122\n" +
-	"\tisolation\x18\x06 \x01(\v2\x14.korvel.v1.IsolationR\tisolation\x12B\n" +
+	"\tisolation\x18\x06 \x01(\v2\x14.korvel.v1.IsolationR\tisolation\x12/\n" +
+	"\bfragment\x18\r \x01(\v2\x13.korvel.v1.FragmentR\bfragment\x12!\n" +
+	"\fprobe_offset\x18\x0e \x01(\x04R\vprobeOffset\x12B\n" +
 	"\x0fupload_progress\x18\x0f \x01(\v2\x19.korvel.v1.UploadProgressR\x0euploadProgress\"\v\n" +
 	"\tIsolation\"\x10\n" +
 	"\x0eUploadProgress\"\xb7\x01\n" +
@@ -1774,7 +1806,7 @@ func file_proto_korvel_v1_delivery_proto_rawDescGZIP() []byte {
 var file_proto_korvel_v1_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*ClientFrame)(nil),               // 0: korvel.v1.ClientFrame
-	(*RequestFragment)(nil),           // 1: korvel.v1.RequestFragment
+	(*Fragment)(nil),                  // 1: korvel.v1.Fragment
 	(*ServerFrame)(nil),               // 2: korvel.v1.ServerFrame
 	(*Isolation)(nil),                 // 3: korvel.v1.Isolation
 	(*UploadProgress)(nil),            // 4: korvel.v1.UploadProgress
@@ -1838,73 +1870,74 @@ var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	11, // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
-	1,  // 1: korvel.v1.ClientFrame.fragment:type_name -> korvel.v1.RequestFragment
+	1,  // 1: korvel.v1.ClientFrame.fragment:type_name -> korvel.v1.Fragment
 	5,  // 2: korvel.v1.ServerFrame.hello:type_name -> korvel.v1.Hello
 	12, // 3: korvel.v1.ServerFrame.responses:type_name -> korvel.v1.Response
 	13, // 4: korvel.v1.ServerFrame.group_updates:type_name -> korvel.v1.GroupUpdate
 	14, // 5: korvel.v1.ServerFrame.account_updates:type_name -> korvel.v1.AccountUpdate
 	6,  // 6: korvel.v1.ServerFrame.session_ends:type_name -> korvel.v1.SessionEnd
 	3,  // 7: korvel.v1.ServerFrame.isolation:type_name -> korvel.v1.Isolation
-	4,  // 8: korvel.v1.ServerFrame.upload_progress:type_name -> korvel.v1.UploadProgress
-	15, // 9: korvel.v1.SessionEnd.error:type_name -> korvel.v1.Error
-	16, // 10: korvel.v1.AuthenticateResponse.state:type_name -> korvel.v1.Device.State
-	17, // 11: korvel.v1.Request.send:type_name -> korvel.v1.SendRequest
-	18, // 12: korvel.v1.Request.commit:type_name -> korvel.v1.CommitRequest
-	7,  // 13: korvel.v1.Request.authenticate:type_name -> korvel.v1.AuthenticateRequest
-	9,  // 14: korvel.v1.Request.close_session:type_name -> korvel.v1.CloseSessionRequest
-	19, // 15: korvel.v1.Request.subscribe:type_name -> korvel.v1.SubscribeRequest
-	10, // 16: korvel.v1.Request.ping:type_name -> korvel.v1.PingRequest
-	20, // 17: korvel.v1.Request.enrol:type_name -> korvel.v1.EnrolRequest
-	21, // 18: korvel.v1.Request.request_link:type_name -> korvel.v1.RequestLinkRequest
-	22, // 19: korvel.v1.Request.get_link:type_name -> korvel.v1.GetLinkRequest
-	23, // 20: korvel.v1.Request.inner_commit:type_name -> korvel.v1.InnerCommitRequest
-	24, // 21: korvel.v1.Request.inner_message:type_name -> korvel.v1.InnerMessageRequest
-	25, // 22: korvel.v1.Request.get_inner_group:type_name -> korvel.v1.GetInnerGroupRequest
-	26, // 23: korvel.v1.Request.sync_account:type_name -> korvel.v1.SyncAccountRequest
-	27, // 24: korvel.v1.Request.revoke:type_name -> korvel.v1.RevokeRequest
-	28, // 25: korvel.v1.Request.get_revocation:type_name -> korvel.v1.GetRevocationRequest
-	29, // 26: korvel.v1.Request.list_devices:type_name -> korvel.v1.ListDevicesRequest
-	30, // 27: korvel.v1.Request.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
-	31, // 28: korvel.v1.Request.upload_key_packages:type_name -> korvel.v1.UploadKeyPackagesRequest
-	32, // 29: korvel.v1.Request.claim_key_package:type_name -> korvel.v1.ClaimKeyPackageRequest
-	33, // 30: korvel.v1.Request.count_key_packages:type_name -> korvel.v1.CountKeyPackagesRequest
-	34, // 31: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
-	35, // 32: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
-	36, // 33: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
-	37, // 34: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
-	38, // 35: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
-	39, // 36: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
-	40, // 37: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
-	41, // 38: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	42, // 39: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
-	43, // 40: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
-	44, // 41: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
-	45, // 42: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
-	46, // 43: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	15, // 44: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	47, // 45: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	48, // 46: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	8,  // 47: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	14, // 48: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	49, // 49: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	50, // 50: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	51, // 51: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	46, // 52: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	52, // 53: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	53, // 54: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	54, // 55: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	55, // 56: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	56, // 57: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	57, // 58: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	58, // 59: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
-	59, // 60: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
-	60, // 61: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
-	61, // 62: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	1,  // 8: korvel.v1.ServerFrame.fragment:type_name -> korvel.v1.Fragment
+	4,  // 9: korvel.v1.ServerFrame.upload_progress:type_name -> korvel.v1.UploadProgress
+	15, // 10: korvel.v1.SessionEnd.error:type_name -> korvel.v1.Error
+	16, // 11: korvel.v1.AuthenticateResponse.state:type_name -> korvel.v1.Device.State
+	17, // 12: korvel.v1.Request.send:type_name -> korvel.v1.SendRequest
+	18, // 13: korvel.v1.Request.commit:type_name -> korvel.v1.CommitRequest
+	7,  // 14: korvel.v1.Request.authenticate:type_name -> korvel.v1.AuthenticateRequest
+	9,  // 15: korvel.v1.Request.close_session:type_name -> korvel.v1.CloseSessionRequest
+	19, // 16: korvel.v1.Request.subscribe:type_name -> korvel.v1.SubscribeRequest
+	10, // 17: korvel.v1.Request.ping:type_name -> korvel.v1.PingRequest
+	20, // 18: korvel.v1.Request.enrol:type_name -> korvel.v1.EnrolRequest
+	21, // 19: korvel.v1.Request.request_link:type_name -> korvel.v1.RequestLinkRequest
+	22, // 20: korvel.v1.Request.get_link:type_name -> korvel.v1.GetLinkRequest
+	23, // 21: korvel.v1.Request.inner_commit:type_name -> korvel.v1.InnerCommitRequest
+	24, // 22: korvel.v1.Request.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	25, // 23: korvel.v1.Request.get_inner_group:type_name -> korvel.v1.GetInnerGroupRequest
+	26, // 24: korvel.v1.Request.sync_account:type_name -> korvel.v1.SyncAccountRequest
+	27, // 25: korvel.v1.Request.revoke:type_name -> korvel.v1.RevokeRequest
+	28, // 26: korvel.v1.Request.get_revocation:type_name -> korvel.v1.GetRevocationRequest
+	29, // 27: korvel.v1.Request.list_devices:type_name -> korvel.v1.ListDevicesRequest
+	30, // 28: korvel.v1.Request.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	31, // 29: korvel.v1.Request.upload_key_packages:type_name -> korvel.v1.UploadKeyPackagesRequest
+	32, // 30: korvel.v1.Request.claim_key_package:type_name -> korvel.v1.ClaimKeyPackageRequest
+	33, // 31: korvel.v1.Request.count_key_packages:type_name -> korvel.v1.CountKeyPackagesRequest
+	34, // 32: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
+	35, // 33: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
+	36, // 34: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
+	37, // 35: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
+	38, // 36: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
+	39, // 37: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
+	40, // 38: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
+	41, // 39: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	42, // 40: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
+	43, // 41: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
+	44, // 42: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
+	45, // 43: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
+	46, // 44: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	15, // 45: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	47, // 46: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	48, // 47: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	8,  // 48: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	14, // 49: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	49, // 50: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	50, // 51: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	51, // 52: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	46, // 53: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	52, // 54: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	53, // 55: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	54, // 56: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	55, // 57: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	56, // 58: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	57, // 59: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	58, // 60: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
+	59, // 61: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
+	60, // 62: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
+	61, // 63: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -1915,6 +1948,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 	file_proto_korvel_v1_account_proto_init()
 	file_proto_korvel_v1_error_proto_init()
 	file_proto_korvel_v1_group_proto_init()
+	file_proto_korvel_v1_delivery_proto_msgTypes[0].OneofWrappers = []any{}
 	file_proto_korvel_v1_delivery_proto_msgTypes[11].OneofWrappers = []any{
 		(*Request_Send)(nil),
 		(*Request_Commit)(nil),

@@ -37,6 +37,10 @@ func (m *ClientFrame) CloneVT() *ClientFrame {
 		copy(tmpBytes, rhs)
 		r.CompressedRequests = tmpBytes
 	}
+	if rhs := m.AcknowledgedOffset; rhs != nil {
+		tmpVal := *rhs
+		r.AcknowledgedOffset = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -48,11 +52,11 @@ func (m *ClientFrame) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *RequestFragment) CloneVT() *RequestFragment {
+func (m *Fragment) CloneVT() *Fragment {
 	if m == nil {
-		return (*RequestFragment)(nil)
+		return (*Fragment)(nil)
 	}
-	r := new(RequestFragment)
+	r := new(Fragment)
 	r.Offset = m.Offset
 	r.IsLast = m.IsLast
 	if rhs := m.Data; rhs != nil {
@@ -67,7 +71,7 @@ func (m *RequestFragment) CloneVT() *RequestFragment {
 	return r
 }
 
-func (m *RequestFragment) CloneMessageVT() proto.Message {
+func (m *Fragment) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -78,6 +82,8 @@ func (m *ServerFrame) CloneVT() *ServerFrame {
 	r := new(ServerFrame)
 	r.Hello = m.Hello.CloneVT()
 	r.Isolation = m.Isolation.CloneVT()
+	r.Fragment = m.Fragment.CloneVT()
+	r.ProbeOffset = m.ProbeOffset
 	r.UploadProgress = m.UploadProgress.CloneVT()
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
@@ -833,6 +839,11 @@ func (m *ClientFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcknowledgedOffset != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AcknowledgedOffset))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Fragment != nil {
 		size, err := m.Fragment.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -865,7 +876,7 @@ func (m *ClientFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RequestFragment) MarshalVT() (dAtA []byte, err error) {
+func (m *Fragment) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -878,12 +889,12 @@ func (m *RequestFragment) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RequestFragment) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Fragment) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RequestFragment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Fragment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -959,6 +970,21 @@ func (m *ServerFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.ProbeOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbeOffset))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.Fragment != nil {
+		size, err := m.Fragment.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
 	}
 	if m.Isolation != nil {
 		size, err := m.Isolation.MarshalToSizedBufferVT(dAtA[:i])
@@ -2579,11 +2605,14 @@ func (m *ClientFrame) SizeVT() (n int) {
 		l = m.Fragment.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AcknowledgedOffset != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AcknowledgedOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *RequestFragment) SizeVT() (n int) {
+func (m *Fragment) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2640,6 +2669,13 @@ func (m *ServerFrame) SizeVT() (n int) {
 	if m.Isolation != nil {
 		l = m.Isolation.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Fragment != nil {
+		l = m.Fragment.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ProbeOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProbeOffset))
 	}
 	if m.UploadProgress != nil {
 		l = m.UploadProgress.SizeVT()
@@ -3576,12 +3612,32 @@ func (m *ClientFrame) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Fragment == nil {
-				m.Fragment = &RequestFragment{}
+				m.Fragment = &Fragment{}
 			}
 			if err := m.Fragment.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcknowledgedOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcknowledgedOffset = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3604,7 +3660,7 @@ func (m *ClientFrame) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RequestFragment) UnmarshalVT(dAtA []byte) error {
+func (m *Fragment) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3627,10 +3683,10 @@ func (m *RequestFragment) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RequestFragment: wiretype end group for non-group")
+			return fmt.Errorf("proto: Fragment: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RequestFragment: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Fragment: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3965,6 +4021,61 @@ func (m *ServerFrame) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fragment", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Fragment == nil {
+				m.Fragment = &Fragment{}
+			}
+			if err := m.Fragment.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeOffset", wireType)
+			}
+			m.ProbeOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbeOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UploadProgress", wireType)
