@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/rafthost"
 	"korvel.example/korvel/internal/traffic"
@@ -14,6 +15,8 @@ const (
 	// A node is an outlier if its queue delay exceeds minOutlierDelay and outlierFactor times its peers'.
 	minOutlierDelay = 50 * time.Millisecond
 	outlierFactor   = 4
+	// pushWaitDivisor discounts the wait of pushes, which any large fan-out causes.
+	pushWaitDivisor = 8
 	// Work leaves once the checks that found an outlier outnumber the others by minOutlierScore.
 	minOutlierScore = 6
 	// recoveryCheckCount is how long a node then takes no new work, because an idle node looks healthy.
@@ -26,14 +29,33 @@ type outlierDetector struct {
 	score, remainingCheckCount int
 }
 
-func (d *outlierDetector) checkLoad(delay time.Duration, peerDelays []time.Duration) traffic.LoadState {
-	// With a single peer, a delay cannot be attributed to either side.
-	hasSpareCapacity, isOutlier := false, false
-	if len(peerDelays) >= 2 {
-		median := slices.Sorted(slices.Values(peerDelays))[len(peerDelays)/2]
-		hasSpareCapacity = median < minOutlierDelay
-		isOutlier = delay > max(minOutlierDelay, outlierFactor*median) && (hasSpareCapacity || delay > outlierFactor*outlierFactor*median)
+// loadSample is one check's view of this node and its peers.
+type loadSample struct {
+	own        peer.Load
+	isLinkFull bool
+	peers      []peer.Load
+}
+
+func (s loadSample) compareWithPeers() (hasSpareCapacity, isOutlier bool) {
+	if len(s.peers) < 2 {
+		return false, false // a delay cannot be attributed to either side
 	}
+	var delays []time.Duration
+	var byteCounts []int64
+	for _, load := range s.peers {
+		delays, byteCounts = append(delays, load.QueueDelay), append(byteCounts, load.SentBytes)
+	}
+	slices.Sort(delays)
+	slices.Sort(byteCounts)
+	peerDelay, peerBytes := delays[len(delays)/2], byteCounts[len(byteCounts)/2]
+	// A full link that carries as much as the others is busy, not slow.
+	isBusy := s.isLinkFull && 2*s.own.SentBytes >= peerBytes
+	hasSpareCapacity = peerDelay < minOutlierDelay
+	return hasSpareCapacity, hasSpareCapacity && !isBusy && s.own.QueueDelay > max(minOutlierDelay, outlierFactor*peerDelay)
+}
+
+func (d *outlierDetector) checkLoad(sample loadSample) traffic.LoadState {
+	hasSpareCapacity, isOutlier := sample.compareWithPeers()
 	switch {
 	case isOutlier:
 		d.score = min(d.score+1, minOutlierScore)
@@ -62,23 +84,47 @@ func (n *Node) ExchangePushLag(lag time.Duration) time.Duration {
 
 func (n *Node) monitorLoad() {
 	var detector outlierDetector
-	var previous rafthost.Statistics
+	var meter loadMeter
 	for shard.SleepContext(n.ctx, loadCheckInterval) {
-		var diskDelay time.Duration
-		if n.host != nil {
-			current := n.host.GetStatistics()
-			diskDelay, previous = computeDiskDelay(previous, current), current
-		}
-		delay, peerDelays := n.transport.ExchangeQueueDelays(diskDelay)
-		state := detector.checkLoad(delay, peerDelays)
+		sample := meter.measureLoad(n)
+		state := detector.checkLoad(sample)
 		wasNormal := traffic.LoadState(n.loadState.Swap(int32(state))) == traffic.LoadNormal
 		if wasNormal && state == traffic.LoadShedding {
-			n.config.Logger.Warn("the node is slower than its peers and moves work to them", "queue_delay", delay.String())
+			n.config.Logger.Warn("the node is slower than its peers and moves work to them", "queue_delay", sample.own.QueueDelay.String())
 		}
 		if n.host != nil {
 			n.host.SetSlow(state != traffic.LoadNormal)
 		}
 	}
+}
+
+// loadMeter holds a node's counters at the previous check.
+type loadMeter struct {
+	host         rafthost.Statistics
+	grantedBytes int64
+	reported     peer.Load
+}
+
+func (m *loadMeter) measureLoad(n *Node) (sample loadSample) {
+	const smoothingDivisor = 8
+	link := n.GetLink().GetStatistics()
+	sample.peers, sample.own.QueueDelay = n.transport.ExchangeLoad(m.reported)
+	linkDelay := max(link.WaitDurations[traffic.QueuePeer], link.WaitDurations[traffic.QueuePush]/pushWaitDivisor)
+	sample.own.QueueDelay = max(sample.own.QueueDelay, linkDelay)
+	if n.host != nil {
+		host := n.host.GetStatistics()
+		sample.own.QueueDelay, m.host = max(sample.own.QueueDelay, computeDiskDelay(m.host, host)), host
+	}
+	sample.own.SentBytes, m.grantedBytes = link.GrantedBytes-m.grantedBytes, link.GrantedBytes
+	sample.isLinkFull = slices.Max(link.WaitDurations[:]) > 0
+	// A full link has no spare capacity, however short its queues are.
+	reportedDelay := min(sample.own.QueueDelay, 2*minOutlierDelay)
+	if link.WaitDurations[traffic.QueuePush] > 0 {
+		reportedDelay = 2 * minOutlierDelay
+	}
+	m.reported.QueueDelay += (reportedDelay - m.reported.QueueDelay) / smoothingDivisor
+	m.reported.SentBytes += (sample.own.SentBytes - m.reported.SentBytes) / smoothingDivisor
+	return sample
 }
 
 func computeDiskDelay(previous, current rafthost.Statistics) time.Duration {

@@ -4,20 +4,23 @@ import (
 	"testing"
 	"time"
 
+	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/traffic"
 )
 
 func TestOnlyALastingOutlierShedsWork(t *testing.T) {
-	const fast, slow = time.Millisecond, time.Second
-	idlePeers, busyPeers := []time.Duration{fast, fast, slow}, []time.Duration{fast, slow / 8, slow}
+	fast, busy := peer.Load{QueueDelay: time.Millisecond, SentBytes: 100}, peer.Load{QueueDelay: time.Second, SentBytes: 120}
+	slow := peer.Load{QueueDelay: time.Second, SentBytes: 10}
+	idlePeers, busyPeers := []peer.Load{fast, fast, busy}, []peer.Load{fast, busy, busy}
 	var detector outlierDetector
 	for _, step := range []struct {
 		name       string
 		checkCount int
-		delay      time.Duration
-		peerDelays []time.Duration
+		own        peer.Load
+		peers      []peer.Load
 		expected   traffic.LoadState
 	}{
+		{"busiest node", 100, busy, idlePeers, traffic.LoadNormal},
 		{"overloaded cluster", 100, slow, busyPeers, traffic.LoadNormal},
 		{"one peer", 100, slow, idlePeers[:1], traffic.LoadNormal},
 		{"burst", minOutlierScore - 1, slow, idlePeers, traffic.LoadNormal},
@@ -29,7 +32,7 @@ func TestOnlyALastingOutlierShedsWork(t *testing.T) {
 	} {
 		var state traffic.LoadState
 		for range step.checkCount {
-			state = detector.checkLoad(step.delay, step.peerDelays)
+			state = detector.checkLoad(loadSample{own: step.own, isLinkFull: step.own != fast, peers: step.peers})
 		}
 		if state != step.expected {
 			t.Fatalf("%s: the state is %d, expected %d", step.name, state, step.expected)

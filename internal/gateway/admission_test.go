@@ -241,9 +241,9 @@ func TestFetchBurstIsNeitherShedNorQueuedAtShards(t *testing.T) {
 }
 
 // Windows that share a bottleneck get unequal shares of it, so the reads of one may wait for the whole burst.
-func TestReadsAreShedOnlyIfTheirShardStopsServing(t *testing.T) {
+func TestReadsAreShedOnlyAtTheirDeadline(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
-		const servedCount = int(2 * flowcontrol.StallTimeout / controlInterval)
+		const servedCount = int(6 * time.Second / controlInterval)
 		var sessions []*testSession
 		for index := range 3 * flowcontrol.InitialWindowCount {
 			sessions = append(sessions, connectClient(t, g).openSession(fmt.Sprint("user", index)))

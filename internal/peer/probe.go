@@ -18,15 +18,20 @@ const (
 	// maxReferencePeers is the number of peers over which the probes of the node's own link are spread,
 	// so that one slow or silent peer does not look like a full link.
 	maxReferencePeers = 4
-	// pushLagDivisor discounts the lag of pushes, which any large fan-out causes.
-	pushLagDivisor = 16
 )
+
+// Load is what a node reports of itself to its peers.
+type Load struct {
+	// QueueDelay is the delay in its longest queue.
+	QueueDelay time.Duration
+	// SentBytes is what its link carries in an interval.
+	SentBytes int64
+}
 
 type probeReply struct {
 	// Time is the peer's traffic.ReadClock.
 	Time time.Duration
-	// QueueDelay is the latest result of its ExchangeQueueDelays.
-	QueueDelay time.Duration
+	Load Load
 	// PushLag is the latest argument of its ExchangePushLag.
 	PushLag time.Duration
 }
@@ -79,7 +84,7 @@ func (p *path) recordReply(probe traffic.Probe, reply probeReply) (delay time.Du
 }
 
 func (t *Transport) handleProbe(_ NodeID, _ Message, reply ReplyFunc) {
-	state := probeReply{traffic.ReadClock(), time.Duration(t.queueDelay.Load()), time.Duration(t.pushLag.Load())}
+	state := probeReply{traffic.ReadClock(), *t.load.Load(), time.Duration(t.pushLag.Load())}
 	reply(binary.Append(nil, binary.LittleEndian, state))
 }
 
@@ -116,22 +121,19 @@ func (t *Transport) selectReferences(connections []*connection) {
 	t.references.Store(&references)
 }
 
-// ExchangeQueueDelays returns the delay of the node's longest queue, which it also reports to its peers,
-// and those that its reference peers have reported. Probes cover the link and the processors.
-func (t *Transport) ExchangeQueueDelays(diskDelay time.Duration) (delay time.Duration, peerDelays []time.Duration) {
-	var probeDelays []time.Duration
-	for _, p := range *t.references.Load() {
+// ExchangeLoad reports load to the peers. It returns the loads of the reference peers, and the shortest
+// delay of the latest probes to them, which this node's own link and processors cause.
+func (t *Transport) ExchangeLoad(load Load) (peerLoads []Load, probeDelay time.Duration) {
+	t.load.Store(&load)
+	for index, p := range *t.references.Load() {
 		p.mutex.Lock()
-		probeDelays, peerDelays = append(probeDelays, p.estimator.GetRoundTripDelay()), append(peerDelays, p.lastReply.QueueDelay)
+		peerLoads = append(peerLoads, p.lastReply.Load)
+		if delay := p.estimator.GetRoundTripDelay(); index == 0 || delay < probeDelay {
+			probeDelay = delay
+		}
 		p.mutex.Unlock()
 	}
-	waits := t.link.GetStatistics().WaitDurations
-	delay = max(diskDelay, waits[traffic.QueuePeer], time.Duration(t.pushLag.Load())/pushLagDivisor)
-	if len(probeDelays) > 0 {
-		delay = max(delay, slices.Min(probeDelays))
-	}
-	t.queueDelay.Store(int64(delay))
-	return delay, peerDelays
+	return peerLoads, probeDelay
 }
 
 // ExchangePushLag reports to the peers how long the node's link needs for its queued pushes. It returns the

@@ -103,8 +103,9 @@ type Transport struct {
 	sentBytes  atomic.Uint64
 	pacer      pacing.Pacer
 	link       *traffic.Link
-	// queueDelay and pushLag are the durations in a probeReply.
-	queueDelay, pushLag atomic.Int64
+	// load and pushLag are for the probeReply.
+	load    atomic.Pointer[Load]
+	pushLag atomic.Int64
 	// references are the peers that answer the probes of link.
 	references atomic.Pointer[[]*path]
 
@@ -127,6 +128,7 @@ func NewTransport(config Config) *Transport {
 	t := &Transport{config: config, outbound: map[destination]*connection{}, connections: map[*connection]struct{}{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.paths, t.link = map[NodeID]*path{}, traffic.NewLink(traffic.NodeLinkPolicy, t.probeOwnLink)
+	t.load.Store(new(Load))
 	t.references.Store(new([]*path))
 	t.RegisterHandler(methodProbe, t.handleProbe)
 	t.goroutines.Go(t.monitorConnections)

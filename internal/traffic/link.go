@@ -227,7 +227,7 @@ func (l *Link) retryProbe() {
 
 // LinkStatistics is the state of a Link.
 type LinkStatistics struct {
-	WindowBytes int64
+	WindowBytes, GrantedBytes int64
 	// WaitDurations holds, for each Queue, how long its oldest write has waited.
 	WaitDurations [QueueCount]time.Duration
 }
@@ -239,7 +239,7 @@ func (l *Link) GetStatistics() LinkStatistics {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	statistics := LinkStatistics{WindowBytes: l.window.GetSize()}
+	statistics := LinkStatistics{WindowBytes: l.window.GetSize(), GrantedBytes: l.grantedOffset}
 	for index, q := range l.queues {
 		if len(q.writes) > 0 {
 			statistics.WaitDurations[index] = ReadClock() - q.writes[0].arrivalTime

@@ -17,7 +17,7 @@
 //
 // Both kinds of window are a traffic.Window. There is no other control loop in the request path.
 //
-// Overload creates no work. A request waits instead of being refused while its shard serves any, because
+// Overload creates no work. A request waits instead of being refused while its pool has space, because
 // its device would only upload it again. It is dropped before it starts once its deadline has passed or
 // its session has ended, and the deadline travels with it to the leader. Retries have a budget in the
 // router and in the SDK. See journal/overload.md.

@@ -77,8 +77,6 @@ const (
 	RequestOverheadBytes = 4 << 10
 	// RetryDelay is how long a refused device stays away.
 	RetryDelay = time.Second
-	// StallTimeout is how long requests wait for a shard that serves none.
-	StallTimeout = 3 * time.Second
 	// MinWindowCount and InitialWindowCount are sizes of a window, in small requests.
 	MinWindowCount, InitialWindowCount = 4, 32
 

@@ -19,8 +19,6 @@ type window struct {
 	// queues[1] holds the requests of sessions and groups above their fair share.
 	queues                  [2][]*Ticket
 	isDispatching, isPaused bool
-	// servedTime is when the shard last served a request.
-	servedTime time.Duration
 }
 
 // enterOrEnqueue reports whether t may start now.
@@ -51,7 +49,6 @@ func (w *window) finishTicket(t *Ticket, isServed bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if isServed {
-		w.servedTime = now
 		w.limit.AddSample(traffic.Sample{SendTime: t.startTime, ReplyTime: now, Delay: now - t.startTime, InFlight: t.inFlight})
 	}
 	w.inFlight -= t.windowCost
@@ -62,7 +59,6 @@ func (w *window) setPaused(isPaused bool, now time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if isPaused {
-		w.servedTime = now // the shard has not stalled
 		w.limit.HalveSize(now)
 	}
 	w.isPaused = isPaused
@@ -113,7 +109,7 @@ func (w *window) takeExpiredTickets(now time.Duration) (expired []*Ticket) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for index, queue := range w.queues {
-		for len(queue) > 0 && now >= min(queue[0].deadline, max(queue[0].arrivalTime, w.servedTime)+StallTimeout) {
+		for len(queue) > 0 && now >= queue[0].deadline {
 			expired = append(expired, queue[0])
 			queue[0], queue = nil, queue[1:]
 		}
