@@ -14,8 +14,8 @@ const (
 	saturatingPushRate = 3000
 	// A connection is busy while the mean interval of its last intervalSampleCount pushes is below
 	// busyPushInterval. Delaying a slower one would seldom save a write.
-	busyPushInterval    = 500 * time.Millisecond
-	intervalSampleCount = 16
+	busyPushInterval    = 700 * time.Millisecond
+	intervalSampleCount = 32
 	// maxSampledInterval lets a connection become busy soon after an idle period.
 	maxSampledInterval = 4 * time.Second
 	// fullBatchBytes of pushes wait only for the next tick, because a larger batch saves little more.
