@@ -23,6 +23,21 @@ the read of the conflict's epoch, and the sibling would then lose the group.
 
 An invited commit that loses is not queued and gets no records, because its sender has no reason to retry.
 
+## Measurements
+
+A reduced `phones.toml`: seed 41, 1,000 users in 20 groups each, a largest group of 1,000, 300 messages a second, and a cold phone in 1,000 groups with
+portable cryptography, 120 ms and 8 Mbit/s. Three alternating runs on a machine with a load average above 100. No promise was violated.
+
+| The sibling | 1,000 groups done, ms | Delegated groups | 150 groups done, ms (slower of 2) | Acknowledgement p99 during revocations, ms |
+|---|---|---|---|---|
+| Always commits | 6,550, 3,418, 3,375 | 0 | 2,353, 1,656, 1,997 | 2,228, 655, 754 |
+| Always delegates first | 2,007, 1,877, 1,903 | 876, 897, 913 | 1,312, 1,326, 1,385 | 1,212, 770, 655 |
+
+About 650 ms of each is the cold start, until the report is acknowledged.
+
+Delegation did not help a reduced `recall.toml` with 60 users in 40 groups each: 2.5 s by commit and 2.8 s delegated, in one run each with a saturated load
+generator. The committer's round trips are pure cost for a sibling with few groups. The growth of later commits was not measured.
+
 ## Repair
 
 A malformed commit that covers Updates locks their proposers out with *new* leaves. The repair replaced only leaves from before the commit, and each proposer resynced

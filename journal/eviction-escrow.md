@@ -39,6 +39,8 @@ lists. Padding to the limit of 32 devices would make all of this four times larg
 - **Expiry.** Dating a deposit by its creation would delete it while its epoch still accepts messages. It is dated by the commit that closes the epoch.
 - **`ESCROW_REQUIRED` is not final.** A delayed copy of the request can be accepted after another member's deposit. The sender therefore repeats the same
   ciphertext, and never encrypts again.
+- **One round trip for each epoch.** In a group with 40 commits a second, a phone at 120 ms needed about 50 s to read an absence of 30 s. It now requests the deposits
+  of a fetched page together.
 - **Random padding** would differ between two lists, and so reveal the real keys. It is derived from a service key and the user.
 
 ## Limits

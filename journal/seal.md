@@ -61,5 +61,11 @@ of 32 cores whose load average was above 100. The groups' rows were in the cache
 | The same over a round trip of 50 ms, during the refresh | 80, 75, 79 ms |
 | p99 of 300 sends during that refresh | 214, 231, 215 ms |
 
+The goal for the sender's wait is three round trips, 150 ms. The transport classed the urgent commit as an upload, and sent it after all queued refreshes. In three
+alternating runs the p99 was 270, 226 and 231 ms with that fault and 183, 164 and 352 ms without it, at a load average of 190. A group whose refresh is already
+queued in the transport is still not moved forward.
+
+Revocations of absent users that follow each other in one group add up: a sender waited 24 s for five users with two devices each, revoked 3 s apart.
+
 `TestInterleavingsKeepPromises` now also searches seals against an Add, a creation and a second revocation. As a control, a shard that
 ignores a seal for a user without a row is caught.
