@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	maxSessionsPerDevice       = 16
-	maxInactiveSessionsPerUser = 2 * korvelv1.MaxDevices
 	inactiveSessionDivisor     = 10
 	maxSessionsPerConnection   = 16384
 	maxSubscriptionsPerSession = 65536

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/gateway/flowcontrol"
+	"korvel.example/korvel/internal/gateway/session"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -126,10 +127,10 @@ func TestDefaultLimitsAdmitRefreshOfLargeAccount(t *testing.T) {
 }
 
 func TestSessionLimits(t *testing.T) {
-	runWithGateway(t, Limits{MaxSessions: maxSessionsPerDevice + 1}, func(t *testing.T, _ *backend, g *Gateway) {
+	runWithGateway(t, Limits{MaxSessions: session.MaxSessionsPerDevice + 1}, func(t *testing.T, _ *backend, g *Gateway) {
 		client := connectClient(t, g)
 		first := client.openSession("kofi")
-		for range maxSessionsPerDevice {
+		for range session.MaxSessionsPerDevice {
 			client.newSession("kofi").expectCode(first.buildAuthentication(), codeSuccess)
 		}
 		first.expectCode(buildFetch(testGroup), korvelv1.Error_OVERLOADED)

@@ -34,10 +34,10 @@ type byteMeter struct {
 	isExhausted, isCharging atomic.Bool
 }
 
-func (s *session) getMeter() *byteMeter {
+func (s *clientSession) getMeter() *byteMeter {
 	meter := s.meter.Load()
 	if meter == nil {
-		meter = &byteMeter{meterKey: meterKey{s.user, string(s.deviceKey)}}
+		meter = &byteMeter{meterKey: meterKey{s.User, string(s.DeviceKey)}}
 		if previous, found, _ := s.connection.gateway.meters.PeekOrAdd(meter.meterKey, meter); found {
 			meter = previous
 		}

@@ -28,7 +28,7 @@ var (
 )
 
 // observeWrite adapts the pushes of s to r, a request that changes a group.
-func (s *session) observeWrite(r request) {
+func (s *clientSession) observeWrite(r request) {
 	s.connection.outbox.pushes.ResetWriteLimit()
 	if number, found := cursorFields[r.kind.name]; found && len(r.groupID) == korvelv1.GroupIDBytes {
 		s.subscriber.SkipRecords(fanout.GroupID(r.groupID), findEncodedField(r.body, number).varint)
@@ -36,7 +36,7 @@ func (s *session) observeWrite(r request) {
 }
 
 // serveFromCache answers r and calls finish, or returns false if the leader must answer.
-func (s *session) serveFromCache(r request, finish func(responseBytes int)) bool {
+func (s *clientSession) serveFromCache(r request, finish func(responseBytes int)) bool {
 	var fetch korvelv1.FetchRequest
 	if r.kind.name != "fetch" || len(r.groupID) != korvelv1.GroupIDBytes || fetch.UnmarshalVT(r.body) != nil ||
 		!fetch.AllowCached || fetch.UseReplayLimit || fetch.OnlyIfComplete {

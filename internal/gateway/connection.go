@@ -12,6 +12,7 @@ import (
 
 	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/gateway/flowcontrol"
+	"korvel.example/korvel/internal/gateway/session"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
@@ -56,7 +57,7 @@ type connection struct {
 	unusedTimer *time.Timer
 	// sessions belongs to the goroutine that reads frames. An ended session stays until its ID is
 	// closed or reused, so that later requests get its cause.
-	sessions map[uint32]*session
+	sessions map[uint32]*clientSession
 	// fragments is the start of a request. It belongs to the same goroutine.
 	fragments []byte
 	// sessionCount excludes the ended sessions.
@@ -72,7 +73,7 @@ func (g *Gateway) AcceptStream(stream Stream) {
 		stream.Abort(errShuttingDown)
 		return
 	}
-	c := &connection{gateway: g, stream: stream, sessions: map[uint32]*session{}}
+	c := &connection{gateway: g, stream: stream, sessions: map[uint32]*clientSession{}}
 	c.ctx, c.cancel = context.WithCancelCause(g.ctx)
 	c.outbox.connection, c.reads.outbox, c.reads.responseBytes = c, &c.outbox, initialResponseBytes
 	c.outbox.pushes = g.hub.NewQueue(&c.outbox)
@@ -98,10 +99,13 @@ func (c *connection) sendHello() {
 	hello := c.gateway.buildHello()
 	hello.AcceptsFragments = true
 	hello.Challenge, hello.NodeId = c.challenge[:], uint64(c.gateway.router.NodeID())
-	c.outbox.sendFieldInClass(traffic.Control, fieldHello, wirefield.EncodeMessage(hello), nil)
 	if c.gateway.refusesClients.Load() {
-		c.outbox.sendFieldInClass(traffic.Control, fieldIsolation, nil, nil)
+		// No writer runs yet, so this shares the frame of the Hello, and the client opens no session.
+		c.outbox.mutex.Lock()
+		c.outbox.appendField(traffic.Control, fieldIsolation, nil, nil)
+		c.outbox.mutex.Unlock()
 	}
+	c.outbox.sendFieldInClass(traffic.Control, fieldHello, wirefield.EncodeMessage(hello), nil)
 }
 
 // serveFrames continues in a new goroutine after each frame, so an idle device has a minimal stack.
@@ -115,7 +119,7 @@ func (c *connection) serveFrames() {
 	}
 	c.setFragments(nil)
 	for _, s := range c.sessions {
-		s.end(errSessionClosed)
+		s.End(errSessionClosed)
 	}
 }
 
@@ -201,7 +205,7 @@ func (c *connection) handleRequest(r request) *korvelv1.Error {
 
 func (c *connection) closeSession(id uint32) {
 	if s := c.sessions[id]; s != nil {
-		s.end(errSessionClosed)
+		s.End(errSessionClosed)
 		delete(c.sessions, id)
 	}
 }
@@ -221,10 +225,8 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 		return refusal
 	}
 	g := c.gateway
-	s := &session{
-		connection: c, id: r.sessionID, user: input.User, deviceKey: input.DeviceKey, acceptsHomes: input.AcceptsHomeAddresses,
-		lease: g.leases[servicepb.LocateAccount(g.layout, input.User).Index()],
-	}
+	s := &clientSession{connection: c, id: r.sessionID, acceptsHomes: input.AcceptsHomeAddresses}
+	s.Owner, s.User, s.DeviceKey = s, input.User, input.DeviceKey
 	var ticket flowcontrol.Ticket
 	admission := flowcontrol.Request{Kind: flowcontrol.Authentication, Session: &s.usage, ByteCount: authenticationBytes}
 	if refusal := g.admitRequest(&ticket, admission); refusal != nil {
@@ -235,43 +237,40 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 		return refusal
 	}
 	requestID := r.id
-	s.open(func(response *korvelv1.AuthenticateResponse, err error) {
+	s.openAndFollow(func(response *korvelv1.AuthenticateResponse, err error) {
 		ticket.Release(err == nil)
 		if err != nil {
-			s.end(convertReadError(err))
+			s.End(convertReadError(err))
 		}
-		if cause := s.endCause.Load(); cause != nil {
+		if cause := s.GetEndCause(); cause != nil {
 			c.outbox.sendError(requestID, cause)
 			return
 		}
 		c.outbox.sendResponse(requestID, wirefield.EncodeMessage(&korvelv1.Response{Body: &korvelv1.Response_Authenticate{Authenticate: response}}))
-		go s.releaseWaiters()
+		go s.ReleaseWaiters()
 	})
 	return nil
 }
 
-func (c *connection) registerSession(s *session, input *korvelv1.AuthenticateRequest) *korvelv1.Error {
+func (c *connection) registerSession(s *clientSession, input *korvelv1.AuthenticateRequest) *korvelv1.Error {
 	g := c.gateway
-	if g.sessionCount.Load() >= g.limits.MaxSessions {
+	if g.sessions.CountSessions() >= g.limits.MaxSessions {
 		return g.shedRequest("sessions", fmt.Sprintf("the node has its maximum of %d sessions", g.limits.MaxSessions))
 	}
-	if refusal := verifyAuthentication(c.challenge[:], input); refusal != nil {
+	if refusal := session.VerifyAuthentication(c.challenge[:], input); refusal != nil {
 		return refusal
 	}
 	if len(c.sessions) >= maxSessionsPerConnection {
-		maps.DeleteFunc(c.sessions, func(_ uint32, s *session) bool { return s.isEnded() })
+		maps.DeleteFunc(c.sessions, func(_ uint32, s *clientSession) bool { return s.IsEnded() })
 	}
 	if len(c.sessions) >= maxSessionsPerConnection {
 		return g.shedRequest("sessions", fmt.Sprintf("the connection has its maximum of %d sessions", maxSessionsPerConnection))
 	}
-	g.sessionCount.Add(1)
 	c.sessionCount.Add(1)
 	s.subscriber = c.outbox.pushes.NewSubscriber(fanout.Identity{
-		Session: s, SessionID: s.id, User: s.user, DeviceKey: s.deviceKey, NotificationsOnly: input.NotificationsOnly,
+		Session: s, SessionID: s.id, User: s.User, DeviceKey: s.DeviceKey, NotificationsOnly: input.NotificationsOnly,
 	})
-	if oldest := s.lease.registerSession(s); oldest != nil {
-		oldest.endAndNotify(g.shedRequest("sessions", "newer sessions of the same device or user replaced this one"))
-	}
+	g.sessions.AddSession(&s.Session)
 	c.sessions[s.id] = s
 	c.unusedTimer.Stop()
 	return nil

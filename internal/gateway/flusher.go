@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/gateway/fanout"
+	"korvel.example/korvel/internal/gateway/wakeup"
 	"korvel.example/korvel/internal/shard"
 )
 
@@ -16,14 +17,14 @@ const flushInterval = fanout.FlushInterval
 // flusher writes the delayed output of all connections in ticks, because waking a thread costs more
 // than the write that it is woken for. See journal/push-transport.md.
 type flusher struct {
-	wake  wakeSignal
+	wake  wakeup.Signal
 	mutex sync.Mutex
 	// due is indexed by a multiple of flushInterval in readClock time.
 	due map[time.Duration][]*outbox
 }
 
 func newFlusher() *flusher {
-	return &flusher{wake: make(wakeSignal, 1), due: map[time.Duration][]*outbox{}}
+	return &flusher{wake: make(wakeup.Signal, 1), due: map[time.Duration][]*outbox{}}
 }
 
 // flushBatch is the work of one tick.
@@ -38,7 +39,7 @@ func (f *flusher) scheduleFlush(o *outbox, flushTime time.Duration) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if len(f.due) == 0 {
-		f.wake.notify()
+		f.wake.Notify()
 	}
 	f.due[flushTime] = append(f.due[flushTime], o)
 }
@@ -51,7 +52,7 @@ func (f *flusher) run(ctx context.Context) {
 			go o.flushIfDue(batch.now)
 		}
 		if next := f.takeBatch(readClock()); next == nil {
-			f.wake.wait(ctx, nil)
+			f.wake.Wait(ctx, nil)
 		} else if batch = next; len(batch.outboxes) > 0 {
 			go batch.flushAll()
 		}

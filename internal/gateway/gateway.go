@@ -1,9 +1,11 @@
 // Package gateway serves device connections: it authenticates sessions, holds the leases that lock
 // revoked devices out (P6), routes requests to shard leaders and pushes new records to members.
 //
-// Package fanout routes the records, and a connection's outbox writes them.
+// Package session holds the sessions and leases, package flowcontrol admits the requests, package fanout
+// routes the records, and a connection's outbox writes them.
 //
-// Locks are taken in the order fanout.Hub, session, lease, outbox, read queue.
+// Locks are taken in the order fanout.Hub, session, lease, outbox, read queue. Those of a
+// flowcontrol window and of the traffic.Link are taken last.
 package gateway
 
 import (
@@ -21,6 +23,7 @@ import (
 	"korvel.example/korvel/internal/gateway/affinity"
 	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/gateway/flowcontrol"
+	"korvel.example/korvel/internal/gateway/session"
 	"korvel.example/korvel/internal/pacing"
 	"korvel.example/korvel/internal/traffic"
 
@@ -82,12 +85,8 @@ type Gateway struct {
 	chunks     *chunkCache
 	metrics    *metrics
 
-	// Indexed by shard index.
-	leases []*lease
-
-	// inactiveSessions holds the sessions of unenrolled keys, which anybody can create.
-	inactiveSessions *lru.Cache[*session, struct{}]
-	meters           *lru.Cache[meterKey, *byteMeter]
+	sessions *session.Table
+	meters   *lru.Cache[meterKey, *byteMeter]
 
 	generation     atomic.Pointer[connectionGeneration]
 	isDraining     atomic.Bool
@@ -110,14 +109,14 @@ func Start(config Config) *Gateway {
 		CountPushes: func() (int64, int64) { return g.hub.CountPushes() }, ExchangePushLag: config.ExchangePushLag,
 	})
 	g.metrics, g.chunks, g.flusher = newMetrics(), newChunkCache(), newFlusher()
-	g.inactiveSessions, _ = lru.NewWithEvict(int(g.limits.MaxSessions/inactiveSessionDivisor)+1, g.displaceSession) // The size is positive.
 	g.meters, _ = lru.New[meterKey, *byteMeter](maxByteMeters)
 	g.generation.Store(newConnectionGeneration())
-	for _, id := range g.layout.ListShards(shard.KindAccount) {
-		l := &lease{gateway: g, id: id, wake: make(wakeSignal, 1), sessions: map[string][]*session{}}
-		g.leases = append(g.leases, l)
-		g.goroutines.Go(func() { l.run(g.ctx) })
-	}
+	g.sessions = session.NewTable(session.Config{
+		Router: g.router, GatewayID: g.id, MaxInactiveSessions: int(g.limits.MaxSessions/inactiveSessionDivisor) + 1,
+		BuildOverloadError: func(message string) *korvelv1.Error { return g.shedRequest("sessions", message) },
+		CountLeaseFailure:  g.metrics.leaseFailures.Inc,
+	})
+	g.goroutines.Go(func() { g.sessions.Run(g.ctx) })
 	g.hub = fanout.StartHub(g.ctx, fanout.Config{
 		Router: g.router, ReadClock: readClock, MaxPushDelay: config.MaxPushDelay, CoreCount: config.CoreCount,
 		MaxMemberships: int(g.limits.MaxConnections) * membershipsPerConnection,
@@ -132,15 +131,7 @@ func Start(config Config) *Gateway {
 	g.goroutines.Go(func() { g.monitorNode(config) })
 	g.goroutines.Go(func() { g.flusher.run(g.ctx) })
 	g.goroutines.Go(func() { g.flow.Run(g.ctx) })
-	g.router.RegisterNodeHandler(servicepb.NodeMethodRequestRenewal, g.handleRenewalRequest)
 	return g
-}
-
-func (g *Gateway) handleRenewalRequest(request shard.Request) {
-	var input servicepb.RenewalRequest
-	if input.UnmarshalVT(request.Payload) == nil && shard.ID(input.ShardId).Index() < len(g.leases) {
-		g.leases[shard.ID(input.ShardId).Index()].wake.notify()
-	}
 }
 
 // CheckReadiness returns nil if the gateway accepts connections and reaches the leaders of most

@@ -2,12 +2,12 @@ package gateway
 
 import "korvel.example/korvel/internal/gateway/affinity"
 
-func (s *session) describeForAffinity() affinity.Session {
-	return affinity.Session{Organization: s.organization, User: s.user, AcceptsHomes: s.acceptsHomes}
+func (s *clientSession) describeForAffinity() affinity.Session {
+	return affinity.Session{Organization: s.GetOrganization(), User: s.User, AcceptsHomes: s.acceptsHomes}
 }
 
 // assignHomes returns AuthenticateResponse.home_addresses for s, which is active.
-func (s *session) assignHomes() []string {
+func (s *clientSession) assignHomes() []string {
 	addresses, isElsewhere := s.connection.gateway.directory.AssignHomes(s.describeForAffinity())
 	if isElsewhere {
 		s.subscriber.MarkRedirected()
@@ -16,11 +16,9 @@ func (s *session) assignHomes() []string {
 }
 
 func (g *Gateway) visitActiveSessions(yield func(affinity.Session) bool) {
-	for _, l := range g.leases {
-		for _, s := range l.listSessions() {
-			if s.isActive.Load() && !yield(s.describeForAffinity()) {
-				return
-			}
+	for s := range g.sessions.VisitSessions {
+		if s.IsActive() && !yield(s.Owner.(*clientSession).describeForAffinity()) {
+			return
 		}
 	}
 }

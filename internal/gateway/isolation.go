@@ -49,10 +49,8 @@ func (g *Gateway) monitorNode(config Config) {
 // listConnections returns those that have a session.
 func (g *Gateway) listConnections() map[*connection]bool {
 	connections := map[*connection]bool{}
-	for _, l := range g.leases {
-		for _, s := range l.listSessions() {
-			connections[s.connection] = true
-		}
+	for s := range g.sessions.VisitSessions {
+		connections[s.Owner.(*clientSession).connection] = true
 	}
 	return connections
 }

@@ -8,7 +8,7 @@ import (
 
 // localCall is an admitted request that the gateway answers from its index and its cache.
 type localCall struct {
-	session *session
+	session *clientSession
 	id      uint64
 	ticket  flowcontrol.Ticket
 	// finish may be nil.
@@ -19,7 +19,7 @@ type localCall struct {
 func (c *localCall) respondWhenPermitted(response []byte) {
 	s := c.session
 	send := func() {
-		s.callWhenServable(func(refusal *korvelv1.Error) {
+		s.CallWhenServable(func(refusal *korvelv1.Error) {
 			if refusal != nil {
 				c.refuse(refusal)
 			} else {

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"sync/atomic"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"korvel.example/korvel/internal/gateway/flowcontrol"
@@ -47,8 +45,8 @@ func newMetrics() *metrics {
 
 // ListCollectors returns the gateway's metrics.
 func (g *Gateway) ListCollectors() []prometheus.Collector {
-	newGauge := func(name, help string, value *atomic.Int64) prometheus.Collector {
-		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(value.Load()) })
+	newGauge := func(name, help string, getValue func() int64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
 	}
 	newPoolGauge := func(name, help string, kind flowcontrol.Kind) prometheus.Collector {
 		options := prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}
@@ -57,11 +55,11 @@ func (g *Gateway) ListCollectors() []prometheus.Collector {
 	m := g.metrics
 	return append(g.hub.ListCollectors(),
 		m.sentBytes, m.isolations, m.leaseFailures, m.shedRequests, m.failedRequests, m.durations,
-		newGauge("connections", "Open client connections.", &g.socketCount),
-		newGauge("input_bytes", "Partly received large frames.", &g.inputBytes),
-		newGauge("sessions", "Open device sessions.", &g.sessionCount),
+		newGauge("connections", "Open client connections.", g.socketCount.Load),
+		newGauge("input_bytes", "Partly received large frames.", g.inputBytes.Load),
+		newGauge("sessions", "Open device sessions.", g.sessions.CountSessions),
 		newPoolGauge("request_bytes", "Cost of the ordinary requests in flight.", flowcontrol.Message),
 		newPoolGauge("subscription_bytes", "Cost of the subscriptions that wait for verification.", flowcontrol.Subscription),
-		newGauge("output_bytes", "Queued output of all connections.", &g.outputBytes),
+		newGauge("output_bytes", "Queued output of all connections.", g.outputBytes.Load),
 	)
 }

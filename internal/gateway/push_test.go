@@ -320,7 +320,7 @@ func TestDisconnectReleasesAllState(t *testing.T) {
 			return shardtest.NoFault
 		})
 		time.Sleep(2 * push.ReadTimeout)
-		if counters := [...]int64{g.sessionCount.Load(), g.outputBytes.Load(), g.flow.CountBytes()}; counters != [3]int64{} {
+		if counters := [...]int64{g.sessions.CountSessions(), g.outputBytes.Load(), g.flow.CountBytes()}; counters != [3]int64{} {
 			t.Errorf("sessions, output bytes and request bytes are %v, expected zeros", counters)
 		}
 	})

@@ -3,6 +3,8 @@ package gateway
 import (
 	"sync"
 	"time"
+
+	"korvel.example/korvel/internal/gateway/wakeup"
 )
 
 const (
@@ -28,7 +30,7 @@ type readQueue struct {
 	mutex         sync.Mutex
 	reads         []queuedRead
 	queuedBytes   int
-	wake          wakeSignal // nil while no dispatcher runs
+	wake          wakeup.Signal // nil while no dispatcher runs
 	responseBytes int
 	// activeCounts are the unanswered reads that started in interval and in the one before.
 	activeCounts [2]int
@@ -58,7 +60,7 @@ func (q *readQueue) enqueueRead(byteCount int, start startReadFunc) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.reads, q.queuedBytes = append(q.reads, queuedRead{start, byteCount}), q.queuedBytes+byteCount; q.wake == nil {
-		q.wake = make(wakeSignal, 1)
+		q.wake = make(wakeup.Signal, 1)
 		go q.dispatchReads(q.wake)
 	}
 }
@@ -69,14 +71,14 @@ func (q *readQueue) isFull(sessionCount int) bool {
 	return q.queuedBytes > sessionCount*maxQueuedReadBytes
 }
 
-func (q *readQueue) dispatchReads(wake wakeSignal) {
+func (q *readQueue) dispatchReads(wake wakeup.Signal) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for ctx := q.outbox.connection.ctx; len(q.reads) > 0 && ctx.Err() == nil; q.mutex.Lock() {
 		read, finish := q.reads[0], q.reserveOutput()
 		if finish == nil {
 			q.mutex.Unlock()
-			wake.wait(ctx, time.After(backlogPollInterval))
+			wake.Wait(ctx, time.After(backlogPollInterval))
 			continue
 		}
 		q.reads[0], q.reads, q.queuedBytes = queuedRead{}, q.reads[1:], q.queuedBytes-read.byteCount
@@ -113,5 +115,5 @@ func (q *readQueue) finishRead(interval time.Duration, responseBytes int) {
 		q.activeCounts[age]--
 	}
 	q.responseBytes = max(minResponseBytes, q.responseBytes+(responseBytes-q.responseBytes)/responseSampleCount)
-	q.wake.notify()
+	q.wake.Notify()
 }

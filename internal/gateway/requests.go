@@ -23,7 +23,7 @@ var errDeviceInactive = korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "the s
 // forwardedCall is a device request on its way to a shard's leader. The peer transport batches the
 // calls to each node, and each is answered separately.
 type forwardedCall struct {
-	session *session
+	session *clientSession
 	kind    *requestKind
 	id      uint64
 	shardID shard.ID
@@ -39,7 +39,7 @@ type forwardedCall struct {
 }
 
 // submitRead forwards r once its connection has capacity for the response.
-func (s *session) submitRead(r request) {
+func (s *clientSession) submitRead(r request) {
 	if finish := s.connection.reads.tryStart(); finish != nil {
 		s.forwardRead(r, finish)
 		return
@@ -48,7 +48,7 @@ func (s *session) submitRead(r request) {
 	s.connection.reads.enqueueRead(len(r.encoded)+queuedReadOverheadBytes, func(finish func(int)) { s.forwardRead(copied, finish) })
 }
 
-func (s *session) forwardRead(r request, finish func(responseBytes int)) {
+func (s *clientSession) forwardRead(r request, finish func(responseBytes int)) {
 	if s.serveFromCache(r, finish) {
 		return
 	}
@@ -59,7 +59,7 @@ func (s *session) forwardRead(r request, finish func(responseBytes int)) {
 }
 
 // forwardRequest calls finish, unless it is nil or r is refused, after the response is queued.
-func (s *session) forwardRequest(r request, finish func(responseBytes int)) *korvelv1.Error {
+func (s *clientSession) forwardRequest(r request, finish func(responseBytes int)) *korvelv1.Error {
 	g := s.connection.gateway
 	shardID, refusal := s.locateShard(r)
 	if refusal != nil {
@@ -77,7 +77,7 @@ func (s *session) forwardRequest(r request, finish func(responseBytes int)) *kor
 		call.meteredBytes = len(r.encoded)
 	}
 	// Copying the request releases its frame. The caller is appended once it is authenticated.
-	call.encoded = wirefield.AppendMessage(make([]byte, 0, len(r.encoded)+len(s.user)+64), fieldDeviceRequest, r.encoded, nil)
+	call.encoded = wirefield.AppendMessage(make([]byte, 0, len(r.encoded)+len(s.User)+64), fieldDeviceRequest, r.encoded, nil)
 	call.span = startRequestTrace(r, call.class)
 	call.ticket.Submit(call)
 	return nil
@@ -87,7 +87,7 @@ var fieldCommitInvited = wirefield.FindNumber(&korvelv1.CommitRequest{}, "invite
 
 // selectFlowKind limits the priority of a session without a pending revocation to a few small requests.
 // An invited commit may carry another user's refresh.
-func (s *session) selectFlowKind(r request) flowcontrol.Kind {
+func (s *clientSession) selectFlowKind(r request) flowcontrol.Kind {
 	isInvited := r.kind.name == "commit" && findEncodedField(r.body, fieldCommitInvited).varint != 0
 	isFirstStep := (r.kind.hasPriority || isInvited) &&
 		len(r.encoded) <= mediumRequestBytes && s.usage.IsWithinFairShare(flowcontrol.Revocation)
@@ -101,10 +101,10 @@ func (s *session) selectFlowKind(r request) flowcontrol.Kind {
 // StartRequest implements flowcontrol.Handler. It sends c once its session is servable.
 func (c *forwardedCall) StartRequest() {
 	c.span.AddEvent("window entered")
-	if s := c.session; s.isOpen.Load() && s.IsServable(readClock()) {
+	if s := c.session; s.IsReady() {
 		c.start(nil)
 	} else {
-		s.callWhenServable(c.start)
+		s.CallWhenServable(c.start)
 	}
 }
 
@@ -113,7 +113,7 @@ func (c *forwardedCall) ExpireRequest() {
 	c.refuse(c.session.connection.gateway.shedRequest("queue", "the shard is offered more requests than it can serve"))
 }
 
-func (s *session) locateShard(r request) (shard.ID, *korvelv1.Error) {
+func (s *clientSession) locateShard(r request) (shard.ID, *korvelv1.Error) {
 	layout := s.connection.gateway.layout
 	switch r.kind.destination {
 	case destinationGroup:
@@ -123,7 +123,7 @@ func (s *session) locateShard(r request) (shard.ID, *korvelv1.Error) {
 		refusal := decodeBody(r, &claim)
 		return servicepb.LocateAccount(layout, claim.User), refusal
 	default:
-		return s.lease.id, nil
+		return s.GetAccountShard(), nil
 	}
 }
 
@@ -136,7 +136,7 @@ func checkGroupID(id []byte) *korvelv1.Error {
 
 func (c *forwardedCall) start(refusal *korvelv1.Error) {
 	s := c.session
-	if refusal == nil && !s.isActive.Load() && !c.kind.allowsInactive {
+	if refusal == nil && !s.IsActive() && !c.kind.allowsInactive {
 		refusal = errDeviceInactive
 	} else if refusal == nil && c.meteredBytes > 0 {
 		refusal = s.getMeter().checkQuota()
@@ -145,7 +145,7 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 		c.fail(refusal)
 		return
 	}
-	payload := wirefield.AppendMessage(c.encoded, fieldCaller, wirefield.EncodeMessage(s.buildCaller()), nil)
+	payload := wirefield.AppendMessage(c.encoded, fieldCaller, wirefield.EncodeMessage(s.BuildCaller()), nil)
 	c.encoded = nil
 	// The gateway's context keeps the ticket until the shard answers, even if the client disconnects.
 	g := s.connection.gateway
@@ -190,7 +190,7 @@ func (c *forwardedCall) handleReply(response []byte, err error) {
 		c.respond(response)
 	default:
 		// P6: a request that waited in its shard may have read records from after a revocation.
-		s.callWhenServable(func(refusal *korvelv1.Error) {
+		s.CallWhenServable(func(refusal *korvelv1.Error) {
 			if refusal != nil {
 				c.withholdResponse(refusal)
 			} else {

@@ -19,6 +19,7 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// A connection that is silent for keepaliveInterval is probed with TCP keepalives.
 	keepaliveInterval = time.Minute
+	acceptRetryDelay  = 50 * time.Millisecond
 	maxHeaderBytes    = 64 << 10
 )
 
@@ -63,7 +64,7 @@ func (s *Server) Serve() {
 			return
 		case err != nil:
 			s.gateway.metrics.shedRequests.WithLabelValues("file_descriptors").Inc()
-			time.Sleep(retryDelay)
+			time.Sleep(acceptRetryDelay)
 		case s.gateway.socketCount.Load() >= limits.MaxConnections:
 			s.gateway.metrics.shedRequests.WithLabelValues("connections").Inc()
 			_ = raw.Close()

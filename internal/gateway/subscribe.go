@@ -22,7 +22,7 @@ type subscribeCall struct {
 	isLinearizable bool
 }
 
-func (s *session) subscribe(r request) *korvelv1.Error {
+func (s *clientSession) subscribe(r request) *korvelv1.Error {
 	call := &subscribeCall{localCall: localCall{session: s, id: r.id}}
 	if refusal := call.parseRequest(r.body); refusal != nil {
 		return refusal
@@ -41,7 +41,7 @@ func (s *session) subscribe(r request) *korvelv1.Error {
 		return refusal
 	}
 	// The goroutine that reads the connection must not wait for the index.
-	s.callWhenServable(func(refusal *korvelv1.Error) { go call.start(refusal) })
+	s.CallWhenServable(func(refusal *korvelv1.Error) { go call.start(refusal) })
 	return nil
 }
 
@@ -86,7 +86,7 @@ func (c *subscribeCall) start(refusal *korvelv1.Error) {
 	switch s := c.session; {
 	case refusal != nil:
 		c.refuse(refusal)
-	case !s.isActive.Load():
+	case !s.IsActive():
 		c.refuse(errDeviceInactive)
 	case c.summary != nil:
 		s.subscriber.SubscribeBySummary(c.summary, c.isLinearizable, c.sendComparison)

@@ -13,7 +13,7 @@ const (
 	LaneRequest                 // ordinary calls
 	LaneBulk                    // snapshots and catch-up
 	LaneRevocation              // calls and messages that a revocation waits for
-	LanePush                    // ordinary one-way messages
+	LaneStream                  // ordinary one-way messages, and urgent catch-up
 	laneCount
 )
 
@@ -21,7 +21,7 @@ const (
 // waits for all earlier ones. The gateways bound those before they are proposed.
 var laneClasses = [laneCount]traffic.Class{
 	LaneControl: traffic.Control, LaneReplication: traffic.Revocation, LaneRevocation: traffic.Revocation,
-	LaneRequest: traffic.Interactive, LanePush: traffic.Interactive, LaneBulk: traffic.Bulk,
+	LaneRequest: traffic.Interactive, LaneStream: traffic.Interactive, LaneBulk: traffic.Bulk,
 }
 
 // GetClass returns the class of the traffic in l.
@@ -38,7 +38,7 @@ func SelectCallLane(class traffic.Class) Lane {
 // SelectMessageLane returns the lane for a one-way message of class.
 func SelectMessageLane(class traffic.Class) Lane {
 	if class == traffic.Interactive {
-		return LanePush
+		return LaneStream
 	}
 	return SelectCallLane(class)
 }

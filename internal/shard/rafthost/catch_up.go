@@ -70,6 +70,10 @@ func (r *replica) selectAppendLane(to ReplicaID, message *raftpb.Message) peer.L
 	if 2*len(others) <= len(r.membership.Voters) {
 		return peer.LaneReplication
 	}
+	// A cluster is short of capacity until the preferred leader can take over again.
+	if targets := r.host.loop.targets[r.id]; len(targets) > 0 && targets[0] == to.NodeID() {
+		return peer.LaneStream
+	}
 	return peer.LaneBulk
 }
 
@@ -89,7 +93,7 @@ func (r *replica) readAndSendAppend(c *catchUp, message *raftpb.Message, uncache
 		return
 	}
 	frame := peer.Message{Method: methodRaft, Payload: appendRaftMessage(nil, r.id, message)}
-	if c.lane == peer.LaneBulk {
+	if c.lane != peer.LaneReplication {
 		h.config.Transport.Call(to.NodeID(), c.lane, frame, finish)
 	} else {
 		finish(nil, h.config.Transport.Send(to.NodeID(), c.lane, frame))

@@ -1,4 +1,4 @@
-package gateway
+package session
 
 import (
 	"bytes"
@@ -9,13 +9,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	leasesession "korvel.example/korvel/internal/gateway/session"
+	"korvel.example/korvel/internal/gateway/wakeup"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
+	// MaxSessionsPerDevice bounds the sessions of one device on one gateway.
+	MaxSessionsPerDevice       = 16
+	maxInactiveSessionsPerUser = 2 * korvelv1.MaxDevices
+
 	renewalsPerTerm = 4
 	retryDelay      = 50 * time.Millisecond
 	// renewalTimeout bounds the time for which a request waits for an expired lease.
@@ -25,21 +29,19 @@ const (
 	sessionGracePeriod = 6 * time.Second
 )
 
-func readClock() time.Duration { return leasesession.ReadClock() }
-
 // lease is this gateway's permission to serve the devices of one account shard.
 //
 // P6: the shard acknowledges a revocation only after each lease has expired or has confirmed a
 // later cursor. A grant's revoked sessions therefore end before its expiry is stored and before
 // its cursor is sent, and a session is registered before its device state is read.
 type lease struct {
-	gateway *Gateway
-	id      shard.ID
-	wake    wakeSignal
-	expiry  atomic.Int64 // in readClock time
+	table  *Table
+	id     shard.ID
+	wake   wakeup.Signal
+	expiry atomic.Int64 // in ReadClock time
 
 	mutex    sync.Mutex
-	sessions map[string][]*session
+	sessions map[string][]*Session
 	// waiters are called after the next renewal, with its error.
 	waiters []func(*korvelv1.Error)
 }
@@ -48,20 +50,20 @@ func (l *lease) isValid(now time.Duration) bool { return int64(now) < l.expiry.L
 
 // registerSession adds s. If its device, or its user's unenrolled keys together, have the maximum
 // number of sessions, it returns the oldest of those, which the caller must end.
-func (l *lease) registerSession(s *session) *session {
+func (l *lease) registerSession(s *Session) *Session {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var sameDevice, inactive []*session
-	for _, other := range l.sessions[s.user] {
-		if bytes.Equal(other.deviceKey, s.deviceKey) {
+	var sameDevice, inactive []*Session
+	for _, other := range l.sessions[s.User] {
+		if bytes.Equal(other.DeviceKey, s.DeviceKey) {
 			sameDevice = append(sameDevice, other)
 		} else if other.isOpen.Load() && !other.isActive.Load() {
 			inactive = append(inactive, other)
 		}
 	}
-	l.sessions[s.user] = append(l.sessions[s.user], s)
+	l.sessions[s.User] = append(l.sessions[s.User], s)
 	switch {
-	case len(sameDevice) >= maxSessionsPerDevice:
+	case len(sameDevice) >= MaxSessionsPerDevice:
 		return sameDevice[0]
 	case len(inactive) >= maxInactiveSessionsPerUser:
 		return inactive[0]
@@ -69,12 +71,12 @@ func (l *lease) registerSession(s *session) *session {
 	return nil
 }
 
-func (l *lease) unregisterSession(s *session) {
+func (l *lease) unregisterSession(s *Session) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.sessions[s.user] = slices.DeleteFunc(l.sessions[s.user], func(other *session) bool { return other == s })
-	if len(l.sessions[s.user]) == 0 {
-		delete(l.sessions, s.user)
+	l.sessions[s.User] = slices.DeleteFunc(l.sessions[s.User], func(other *Session) bool { return other == s })
+	if len(l.sessions[s.User]) == 0 {
+		delete(l.sessions, s.User)
 	}
 }
 
@@ -82,22 +84,22 @@ func (l *lease) unregisterSession(s *session) {
 // The lease may have expired again by the time of the call.
 func (l *lease) callWhenValid(callback func(*korvelv1.Error)) {
 	l.mutex.Lock()
-	if l.isValid(readClock()) {
+	if l.isValid(ReadClock()) {
 		l.mutex.Unlock()
 		callback(nil)
 		return
 	}
 	l.waiters = append(l.waiters, callback)
 	l.mutex.Unlock()
-	l.wake.notify()
+	l.wake.Notify()
 }
 
 func (l *lease) run(ctx context.Context) {
-	request := &servicepb.LeaseRequest{GatewayId: l.gateway.id, IsInitial: true}
+	request := &servicepb.LeaseRequest{GatewayId: l.table.config.GatewayID, IsInitial: true}
 	for ctx.Err() == nil {
 		if l.isUnused() {
 			request.IsInitial = true
-			l.wake.wait(ctx, nil)
+			l.wake.Wait(ctx, nil)
 			continue
 		}
 		nextRenewal, err := l.renew(ctx, request)
@@ -114,7 +116,7 @@ func (l *lease) run(ctx context.Context) {
 func (l *lease) isUnused() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return len(l.sessions)+len(l.waiters) == 0 && !l.isValid(readClock())
+	return len(l.sessions)+len(l.waiters) == 0 && !l.isValid(ReadClock())
 }
 
 // waitForRenewal returns at renewalTime or on request. Without sessions it waits for the expiry
@@ -126,12 +128,12 @@ func (l *lease) waitForRenewal(ctx context.Context, renewalTime time.Duration) {
 			return
 		case <-ctx.Done():
 			return
-		case <-time.After(renewalTime - readClock()):
+		case <-time.After(renewalTime - ReadClock()):
 		}
 		l.mutex.Lock()
 		hasSessions := len(l.sessions) > 0
 		l.mutex.Unlock()
-		if hasSessions || !l.isValid(readClock()) {
+		if hasSessions || !l.isValid(ReadClock()) {
 			return
 		}
 		renewalTime += retryDelay
@@ -142,12 +144,12 @@ func (l *lease) waitForRenewal(ctx context.Context, renewalTime time.Duration) {
 func (l *lease) renew(ctx context.Context, request *servicepb.LeaseRequest) (time.Duration, *korvelv1.Error) {
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
-	requestTime := readClock()
-	grant, err := servicepb.RenewLease.Call(ctx, l.gateway.router, l.id, request)
+	requestTime := ReadClock()
+	grant, err := servicepb.RenewLease.Call(ctx, l.table.config.Router, l.id, request)
 	if err != nil {
-		l.gateway.metrics.leaseFailures.Inc()
+		l.table.config.CountLeaseFailure()
 		refusal := korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "the node has no lease of shard %s: %v", l.id, err)
-		if !l.isValid(readClock() - sessionGracePeriod) {
+		if !l.isValid(ReadClock() - sessionGracePeriod) {
 			l.endAllSessions(refusal)
 		}
 		return 0, refusal
@@ -163,7 +165,7 @@ func (l *lease) renew(ctx context.Context, request *servicepb.LeaseRequest) (tim
 	needsConfirmation := grant.Cursor != request.Cursor
 	request.Cursor, request.IsInitial = grant.Cursor, false
 	if needsConfirmation {
-		l.wake.notify()
+		l.wake.Notify()
 	}
 	return requestTime + term/renewalsPerTerm, nil
 }
@@ -174,17 +176,17 @@ func (l *lease) applyRevocation(device *servicepb.RevokedDevice) {
 	l.mutex.Unlock()
 	for _, s := range sessions {
 		switch {
-		case !bytes.Equal(s.deviceKey, device.DeviceKey):
+		case !bytes.Equal(s.DeviceKey, device.DeviceKey):
 			s.ObserveRevocations(device.RevocationCount, true)
 		case device.AccountDeactivated:
-			s.endAndNotify(korvelv1.Errorf(korvelv1.Error_ACCOUNT_DEACTIVATED, "the account of user %q is deactivated", s.user))
+			s.endAndNotify(korvelv1.Errorf(korvelv1.Error_ACCOUNT_DEACTIVATED, "the account of user %q is deactivated", s.User))
 		default:
-			s.endAndNotify(korvelv1.Errorf(korvelv1.Error_DEVICE_REVOKED, "device %x is revoked", s.deviceKey))
+			s.endAndNotify(korvelv1.Errorf(korvelv1.Error_DEVICE_REVOKED, "device %x is revoked", s.DeviceKey))
 		}
 	}
 }
 
-func (l *lease) listSessions() []*session {
+func (l *lease) listSessions() []*Session {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return slices.Concat(slices.Collect(maps.Values(l.sessions))...)

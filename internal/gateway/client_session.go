@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"korvel.example/korvel/internal/gateway/fanout"
+	"korvel.example/korvel/internal/gateway/flowcontrol"
+	"korvel.example/korvel/internal/gateway/session"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/wirefield"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+var errSessionClosed = korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "the session is not open: authenticate first")
+
+func readClock() time.Duration { return session.ReadClock() }
+
+// clientSession joins a session to its connection, its subscriptions and its budgets.
+type clientSession struct {
+	session.Session
+	connection *connection
+	id         uint32
+	// acceptsHomes is AuthenticateRequest.accepts_home_addresses.
+	acceptsHomes bool
+	subscriber   *fanout.Subscriber
+	usage        flowcontrol.Usage
+	meter        atomic.Pointer[byteMeter] // nil until getMeter
+}
+
+// openAndFollow opens s, subscribes it to its account if its device is active, and calls finish.
+func (s *clientSession) openAndFollow(finish func(*korvelv1.AuthenticateResponse, error)) {
+	s.Open(s.connection.ctx, func(state *servicepb.DeviceState, err error) {
+		if err != nil {
+			finish(nil, err)
+			return
+		}
+		response := &korvelv1.AuthenticateResponse{
+			State: state.State, RevocationCount: state.RevocationCount, UnixMs: time.Now().UnixMilli(),
+		}
+		if !s.IsActive() {
+			finish(response, nil)
+			return
+		}
+		response.HomeAddresses = s.assignHomes()
+		s.subscriber.FollowAccount(func(err error) { finish(response, err) })
+	})
+}
+
+// observeResponse gives s priority before its device learns of a revocation from response.
+func (s *clientSession) observeResponse(response []byte) {
+	update := findEncodedField(response, fieldResponseAccount).bytes
+	s.ObserveRevocations(findEncodedField(update, fieldRevocationCount).varint, true)
+}
+
+// SendEnd implements session.Owner.
+func (s *clientSession) SendEnd(cause *korvelv1.Error) {
+	end := wirefield.EncodeMessage(&korvelv1.SessionEnd{SessionId: s.id, Error: cause})
+	s.connection.outbox.sendField(fieldSessionEnds, end, nil)
+}
+
+// HandleEnd implements session.Owner.
+func (s *clientSession) HandleEnd() {
+	s.connection.sessionCount.Add(-1)
+	s.subscriber.Close()
+}
+
+// HandleRevocation implements session.Owner.
+func (s *clientSession) HandleRevocation() { s.subscriber.PushHeldCommits() }
