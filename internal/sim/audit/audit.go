@@ -75,6 +75,7 @@ type replay struct {
 	parseUser func(string) uint32
 	// creatorCount is the revocation count of the first leaf, whose credential is in no record.
 	creatorCount uint64
+	lastSequence uint64
 	leaves       []leaf
 	// loggedProposals holds the bodies of the PROPOSAL records since the last commit.
 	loggedProposals [][]byte
@@ -94,9 +95,15 @@ func BuildGroupLog(group, creatorCount uint64, records []*korvelv1.Record, parse
 }
 
 func (r *replay) applyRecord(record *korvelv1.Record) error {
-	if expected := uint64(len(r.log.Records) + 1); record.Sequence != expected {
-		return fmt.Errorf("expected sequence %d", expected)
+	if record.Sequence != r.lastSequence+1 {
+		var restore korvelv1.Restore
+		startsIncarnation := record.Kind == korvelv1.Record_CREATION || record.Kind == korvelv1.Record_RESTORE
+		if !startsIncarnation || restore.UnmarshalVT(record.Body) != nil || restore.PreviousSequence != r.lastSequence {
+			return fmt.Errorf("expected sequence %d", r.lastSequence+1)
+		}
+		r.log.Jumps = append(r.log.Jumps, &history.SequenceJump{Index: uint64(len(r.log.Records)), Sequence: record.Sequence})
 	}
+	r.lastSequence = record.Sequence
 	r.log.Records = append(r.log.Records, &history.Record{Kind: record.Kind, Epoch: record.Epoch, Digest: history.ComputeDigest(record.Body)})
 	switch record.Kind {
 	case korvelv1.Record_CREATION:

@@ -1,4 +1,4 @@
-// Package check tests a client history against the promises P1-P8. It is written from the promises
+// Package check tests a client history against the promises P1-P9. It is written from the promises
 // and the public API, and imports no server code.
 //
 // The reference for each group is its log as fetched after the run. Everything that clients were
@@ -55,6 +55,7 @@ type run struct {
 	// resyncedCopies holds the stolen devices whose SDK had to resync in the inner group.
 	resyncedCopies map[uint32]bool
 	stolenDevices  map[uint32]bool
+	restores       []*history.Fault
 	// maxClockOffsets holds history.ClockBounds.MaxOffsets by worker.
 	maxClockOffsets map[uint32]map[uint32]int64
 
@@ -68,6 +69,7 @@ func newRun(common *history.History) *run {
 		exposures: map[deviceGroup]*history.Exposure{}, lockouts: map[uint64]lockout{}, resyncedCopies: map[uint32]bool{},
 		stolenDevices: map[uint32]bool{}, maxClockOffsets: map[uint32]map[uint32]int64{}, commitsByLeafKey: map[uint64]uint64{},
 	}
+	r.restores = r.listRestores()
 	for _, bounds := range common.ClockBounds {
 		r.maxClockOffsets[bounds.Worker] = bounds.MaxOffsets
 	}
@@ -129,6 +131,9 @@ type checker struct {
 // checkPartition checks h, which is a partition or the common entries, against every promise.
 func (r *run) checkPartition(h *history.History) *Result {
 	c := r.newChecker(h)
+	if len(r.restores) > 0 {
+		c.checkRestores()
+	}
 	for _, log := range h.Logs {
 		c.checkLog(c.groups[log.Group])
 	}

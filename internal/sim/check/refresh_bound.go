@@ -17,6 +17,7 @@ const RefreshBound = 60 * time.Second
 // stoppingFaults lists the kinds of fault during which a node takes part in no quorum.
 var stoppingFaults = []string{
 	workload.FaultKill, workload.FaultPause, workload.FaultPartition, workload.FaultEmptyDisk, workload.FaultOldDisk,
+	workload.FaultRestore,
 }
 
 // checkRefreshBound checks P3's bound for the groups of each shard, and for done. A clock runs while a

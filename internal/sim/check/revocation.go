@@ -42,6 +42,7 @@ func (r *revocationChecker) findRefresh(g *group) (refresh *history.LeafChange, 
 
 func (c *checker) checkRevocation(revocation *history.Revocation) RevocationResult {
 	r := c.newRevocationChecker(revocation)
+	r.checkReopening()
 	r.checkServiceAnswers()
 	if r.FollowUp != nil {
 		c.newRevocationChecker(r.FollowUp).checkServiceAnswers()
@@ -163,7 +164,7 @@ func (r *revocationChecker) checkOutcome() {
 	}
 	r.require("P3", r.FinallyDone, "user %d: the status was done and later was not", r.User)
 	hasControl := slices.ContainsFunc(r.Exposures, func(e *history.Exposure) bool { return slices.Contains(e.DecryptedSequences, e.ControlSequence) })
-	r.require("P3", hasControl, "user %d: the stolen state decrypted no control probe, so the verification is void", r.User)
+	r.require("P3", hasControl || r.hasLostControls(), "user %d: the stolen state decrypted no control probe, so the verification is void", r.User)
 }
 
 // requireAll returns a function that checks conditions of P3 in g until one fails, and their conjunction.

@@ -29,6 +29,8 @@ const (
 	Attempt_SEND   Attempt_Operation = 1
 	Attempt_COMMIT Attempt_Operation = 2
 	Attempt_CLAIM  Attempt_Operation = 3
+	// An acknowledged removal of user, in a run with a restore.
+	Attempt_REMOVAL Attempt_Operation = 4
 )
 
 // Enum value maps for Attempt_Operation.
@@ -38,12 +40,14 @@ var (
 		1: "SEND",
 		2: "COMMIT",
 		3: "CLAIM",
+		4: "REMOVAL",
 	}
 	Attempt_Operation_value = map[string]int32{
-		"OTHER":  0,
-		"SEND":   1,
-		"COMMIT": 2,
-		"CLAIM":  3,
+		"OTHER":   0,
+		"SEND":    1,
+		"COMMIT":  2,
+		"CLAIM":   3,
+		"REMOVAL": 4,
 	}
 )
 
@@ -128,7 +132,7 @@ func (x LeafChange_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LeafChange_Cause.Descriptor instead.
 func (LeafChange_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // History is what clients sent and got back. Every field is repeated, so histories merge by
@@ -941,13 +945,14 @@ func (x *Stream) GetStalledSequence() uint64 {
 type GroupLog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	// The record at index i has sequence i + 1.
+	// The record at index i has sequence i + 1, unless it follows a jump. leaves ignores the jumps.
 	Records []*Record     `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	Leaves  []*LeafChange `protobuf:"bytes,3,rep,name=leaves,proto3" json:"leaves,omitempty"`
 	// Why the log could not be read to its end.
 	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// The message sent after every revocation was done.
-	ProbeSequence uint64 `protobuf:"varint,5,opt,name=probe_sequence,json=probeSequence,proto3" json:"probe_sequence,omitempty"`
+	ProbeSequence uint64          `protobuf:"varint,5,opt,name=probe_sequence,json=probeSequence,proto3" json:"probe_sequence,omitempty"`
+	Jumps         []*SequenceJump `protobuf:"bytes,6,rep,name=jumps,proto3" json:"jumps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1017,6 +1022,66 @@ func (x *GroupLog) GetProbeSequence() uint64 {
 	return 0
 }
 
+func (x *GroupLog) GetJumps() []*SequenceJump {
+	if x != nil {
+		return x.Jumps
+	}
+	return nil
+}
+
+// SequenceJump is a record that starts an incarnation of a log.
+type SequenceJump struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SequenceJump) Reset() {
+	*x = SequenceJump{}
+	mi := &file_internal_sim_history_history_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SequenceJump) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SequenceJump) ProtoMessage() {}
+
+func (x *SequenceJump) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sim_history_history_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SequenceJump.ProtoReflect.Descriptor instead.
+func (*SequenceJump) Descriptor() ([]byte, []int) {
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SequenceJump) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SequenceJump) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          v1.Record_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=korvel.v1.Record_Kind" json:"kind,omitempty"`
@@ -1028,7 +1093,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[10]
+	mi := &file_internal_sim_history_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1105,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[10]
+	mi := &file_internal_sim_history_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1118,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{10}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Record) GetKind() v1.Record_Kind {
@@ -1091,7 +1156,7 @@ type LeafChange struct {
 
 func (x *LeafChange) Reset() {
 	*x = LeafChange{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[11]
+	mi := &file_internal_sim_history_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1168,7 @@ func (x *LeafChange) String() string {
 func (*LeafChange) ProtoMessage() {}
 
 func (x *LeafChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[11]
+	mi := &file_internal_sim_history_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1181,7 @@ func (x *LeafChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeafChange.ProtoReflect.Descriptor instead.
 func (*LeafChange) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{11}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LeafChange) GetSequence() uint64 {
@@ -1169,7 +1234,7 @@ type Generations struct {
 
 func (x *Generations) Reset() {
 	*x = Generations{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[12]
+	mi := &file_internal_sim_history_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1246,7 @@ func (x *Generations) String() string {
 func (*Generations) ProtoMessage() {}
 
 func (x *Generations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[12]
+	mi := &file_internal_sim_history_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1259,7 @@ func (x *Generations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generations.ProtoReflect.Descriptor instead.
 func (*Generations) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{12}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Generations) GetDevice() uint32 {
@@ -1244,7 +1309,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[13]
+	mi := &file_internal_sim_history_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1321,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[13]
+	mi := &file_internal_sim_history_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1334,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{13}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Push) GetDevice() uint32 {
@@ -1334,7 +1399,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[14]
+	mi := &file_internal_sim_history_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1411,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[14]
+	mi := &file_internal_sim_history_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1424,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{14}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Revocation) GetBlock() uint32 {
@@ -1524,7 +1589,7 @@ type PendingList struct {
 
 func (x *PendingList) Reset() {
 	*x = PendingList{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[15]
+	mi := &file_internal_sim_history_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1601,7 @@ func (x *PendingList) String() string {
 func (*PendingList) ProtoMessage() {}
 
 func (x *PendingList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[15]
+	mi := &file_internal_sim_history_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1614,7 @@ func (x *PendingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingList.ProtoReflect.Descriptor instead.
 func (*PendingList) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{15}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PendingList) GetTime() int64 {
@@ -1591,7 +1656,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[16]
+	mi := &file_internal_sim_history_history_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1668,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[16]
+	mi := &file_internal_sim_history_history_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1681,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{16}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Progress) GetTime() int64 {
@@ -1656,7 +1721,7 @@ type Exposure struct {
 
 func (x *Exposure) Reset() {
 	*x = Exposure{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[17]
+	mi := &file_internal_sim_history_history_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1733,7 @@ func (x *Exposure) String() string {
 func (*Exposure) ProtoMessage() {}
 
 func (x *Exposure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[17]
+	mi := &file_internal_sim_history_history_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1746,7 @@ func (x *Exposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
 func (*Exposure) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{17}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Exposure) GetGroup() uint64 {
@@ -1728,13 +1793,15 @@ type Fault struct {
 	Interval *Interval `protobuf:"bytes,4,opt,name=interval,proto3" json:"interval,omitempty"`
 	// Groups of which a majority of replicas is among nodes.
 	GroupsWithoutQuorum []uint64 `protobuf:"varint,5,rep,packed,name=groups_without_quorum,json=groupsWithoutQuorum,proto3" json:"groups_without_quorum,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For a restore: when its backup was started. Its interval ends when the shards serve again.
+	BackupTime    int64 `protobuf:"varint,10,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[18]
+	mi := &file_internal_sim_history_history_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1813,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[18]
+	mi := &file_internal_sim_history_history_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1826,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{18}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Fault) GetKind() string {
@@ -1797,6 +1864,13 @@ func (x *Fault) GetGroupsWithoutQuorum() []uint64 {
 	return nil
 }
 
+func (x *Fault) GetBackupTime() int64 {
+	if x != nil {
+		return x.BackupTime
+	}
+	return 0
+}
+
 // Histogram counts durations in logarithmic buckets.
 type Histogram struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1808,7 +1882,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[19]
+	mi := &file_internal_sim_history_history_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1894,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[19]
+	mi := &file_internal_sim_history_history_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1907,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{19}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Histogram) GetCounts() map[int32]uint64 {
@@ -1861,7 +1935,7 @@ type Second struct {
 
 func (x *Second) Reset() {
 	*x = Second{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[20]
+	mi := &file_internal_sim_history_history_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1947,7 @@ func (x *Second) String() string {
 func (*Second) ProtoMessage() {}
 
 func (x *Second) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[20]
+	mi := &file_internal_sim_history_history_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1960,7 @@ func (x *Second) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Second.ProtoReflect.Descriptor instead.
 func (*Second) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{20}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Second) GetAcknowledgements() *Histogram {
@@ -1932,7 +2006,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[21]
+	mi := &file_internal_sim_history_history_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2018,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[21]
+	mi := &file_internal_sim_history_history_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2031,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{21}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Summary) GetWorkload() string {
@@ -2067,7 +2141,7 @@ type Placement_Replicas struct {
 
 func (x *Placement_Replicas) Reset() {
 	*x = Placement_Replicas{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[23]
+	mi := &file_internal_sim_history_history_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2153,7 @@ func (x *Placement_Replicas) String() string {
 func (*Placement_Replicas) ProtoMessage() {}
 
 func (x *Placement_Replicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[23]
+	mi := &file_internal_sim_history_history_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2224,7 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x06worker\x18\x03 \x01(\rR\x06worker\x12\x18\n" +
 	"\adrained\x18\x04 \x01(\bR\adrained\x12\x16\n" +
 	"\x06killed\x18\x05 \x01(\bR\x06killed\x12!\n" +
-	"\fstate_digest\x18\x06 \x01(\x06R\vstateDigest\"\xd4\x03\n" +
+	"\fstate_digest\x18\x06 \x01(\x06R\vstateDigest\"\xe1\x03\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\rR\x06device\x12;\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1d.korvel.sim.Attempt.OperationR\toperation\x12\x14\n" +
@@ -2165,13 +2239,14 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	" \x01(\x06R\x10generationDigest\x12\x12\n" +
 	"\x04user\x18\v \x01(\rR\x04user\x12)\n" +
 	"\x10revocation_count\x18\f \x01(\x04R\x0frevocationCount\x12\x12\n" +
-	"\x04name\x18\r \x01(\tR\x04name\"7\n" +
+	"\x04name\x18\r \x01(\tR\x04name\"D\n" +
 	"\tOperation\x12\t\n" +
 	"\x05OTHER\x10\x00\x12\b\n" +
 	"\x04SEND\x10\x01\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x02\x12\t\n" +
-	"\x05CLAIM\x10\x03\"\xf2\x01\n" +
+	"\x05CLAIM\x10\x03\x12\v\n" +
+	"\aREMOVAL\x10\x04\"\xf2\x01\n" +
 	"\vObservation\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\rR\x06device\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1a\n" +
@@ -2193,13 +2268,17 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12$\n" +
 	"\rauthenticator\x18\a \x01(\x06R\rauthenticator\x12)\n" +
-	"\x10stalled_sequence\x18\b \x01(\x04R\x0fstalledSequence\"\xbb\x01\n" +
+	"\x10stalled_sequence\x18\b \x01(\x04R\x0fstalledSequence\"\xeb\x01\n" +
 	"\bGroupLog\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12,\n" +
 	"\arecords\x18\x02 \x03(\v2\x12.korvel.sim.RecordR\arecords\x12.\n" +
 	"\x06leaves\x18\x03 \x03(\v2\x16.korvel.sim.LeafChangeR\x06leaves\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12%\n" +
-	"\x0eprobe_sequence\x18\x05 \x01(\x04R\rprobeSequence\"b\n" +
+	"\x0eprobe_sequence\x18\x05 \x01(\x04R\rprobeSequence\x12.\n" +
+	"\x05jumps\x18\x06 \x03(\v2\x18.korvel.sim.SequenceJumpR\x05jumps\"@\n" +
+	"\fSequenceJump\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"b\n" +
 	"\x06Record\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.korvel.v1.Record.KindR\x04kind\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2271,13 +2350,16 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\thas_epoch\x18\x02 \x01(\bR\bhasEpoch\x12#\n" +
 	"\rhighest_epoch\x18\x03 \x01(\x04R\fhighestEpoch\x12/\n" +
 	"\x13decrypted_sequences\x18\x04 \x03(\x04R\x12decryptedSequences\x12)\n" +
-	"\x10control_sequence\x18\x05 \x01(\x04R\x0fcontrolSequence\"\xaf\x01\n" +
+	"\x10control_sequence\x18\x05 \x01(\x04R\x0fcontrolSequence\"\xd0\x01\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x14\n" +
 	"\x05nodes\x18\x03 \x03(\rR\x05nodes\x120\n" +
 	"\binterval\x18\x04 \x01(\v2\x14.korvel.sim.IntervalR\binterval\x122\n" +
-	"\x15groups_without_quorum\x18\x05 \x03(\x04R\x13groupsWithoutQuorum\"\xac\x01\n" +
+	"\x15groups_without_quorum\x18\x05 \x03(\x04R\x13groupsWithoutQuorum\x12\x1f\n" +
+	"\vbackup_time\x18\n" +
+	" \x01(\x03R\n" +
+	"backupTime\"\xac\x01\n" +
 	"\tHistogram\x129\n" +
 	"\x06counts\x18\x01 \x03(\v2!.korvel.sim.Histogram.CountsEntryR\x06counts\x12)\n" +
 	"\x10max_microseconds\x18\x02 \x01(\x03R\x0fmaxMicroseconds\x1a9\n" +
@@ -2328,7 +2410,7 @@ func file_internal_sim_history_history_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_sim_history_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_sim_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_sim_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_sim_history_history_proto_goTypes = []any{
 	(Attempt_Operation)(0),     // 0: korvel.sim.Attempt.Operation
 	(LeafChange_Cause)(0),      // 1: korvel.sim.LeafChange.Cause
@@ -2342,28 +2424,29 @@ var file_internal_sim_history_history_proto_goTypes = []any{
 	(*Span)(nil),               // 9: korvel.sim.Span
 	(*Stream)(nil),             // 10: korvel.sim.Stream
 	(*GroupLog)(nil),           // 11: korvel.sim.GroupLog
-	(*Record)(nil),             // 12: korvel.sim.Record
-	(*LeafChange)(nil),         // 13: korvel.sim.LeafChange
-	(*Generations)(nil),        // 14: korvel.sim.Generations
-	(*Push)(nil),               // 15: korvel.sim.Push
-	(*Revocation)(nil),         // 16: korvel.sim.Revocation
-	(*PendingList)(nil),        // 17: korvel.sim.PendingList
-	(*Progress)(nil),           // 18: korvel.sim.Progress
-	(*Exposure)(nil),           // 19: korvel.sim.Exposure
-	(*Fault)(nil),              // 20: korvel.sim.Fault
-	(*Histogram)(nil),          // 21: korvel.sim.Histogram
-	(*Second)(nil),             // 22: korvel.sim.Second
-	(*Summary)(nil),            // 23: korvel.sim.Summary
-	nil,                        // 24: korvel.sim.ClockBounds.MaxOffsetsEntry
-	(*Placement_Replicas)(nil), // 25: korvel.sim.Placement.Replicas
-	nil,                        // 26: korvel.sim.Placement.ShardsEntry
-	nil,                        // 27: korvel.sim.Revocation.GroupShardsEntry
-	nil,                        // 28: korvel.sim.Histogram.CountsEntry
-	nil,                        // 29: korvel.sim.Summary.CountersEntry
-	nil,                        // 30: korvel.sim.Summary.FailuresEntry
-	nil,                        // 31: korvel.sim.Summary.RequestsEntry
-	(v1.Error_Code)(0),         // 32: korvel.v1.Error.Code
-	(v1.Record_Kind)(0),        // 33: korvel.v1.Record.Kind
+	(*SequenceJump)(nil),       // 12: korvel.sim.SequenceJump
+	(*Record)(nil),             // 13: korvel.sim.Record
+	(*LeafChange)(nil),         // 14: korvel.sim.LeafChange
+	(*Generations)(nil),        // 15: korvel.sim.Generations
+	(*Push)(nil),               // 16: korvel.sim.Push
+	(*Revocation)(nil),         // 17: korvel.sim.Revocation
+	(*PendingList)(nil),        // 18: korvel.sim.PendingList
+	(*Progress)(nil),           // 19: korvel.sim.Progress
+	(*Exposure)(nil),           // 20: korvel.sim.Exposure
+	(*Fault)(nil),              // 21: korvel.sim.Fault
+	(*Histogram)(nil),          // 22: korvel.sim.Histogram
+	(*Second)(nil),             // 23: korvel.sim.Second
+	(*Summary)(nil),            // 24: korvel.sim.Summary
+	nil,                        // 25: korvel.sim.ClockBounds.MaxOffsetsEntry
+	(*Placement_Replicas)(nil), // 26: korvel.sim.Placement.Replicas
+	nil,                        // 27: korvel.sim.Placement.ShardsEntry
+	nil,                        // 28: korvel.sim.Revocation.GroupShardsEntry
+	nil,                        // 29: korvel.sim.Histogram.CountsEntry
+	nil,                        // 30: korvel.sim.Summary.CountersEntry
+	nil,                        // 31: korvel.sim.Summary.FailuresEntry
+	nil,                        // 32: korvel.sim.Summary.RequestsEntry
+	(v1.Error_Code)(0),         // 33: korvel.v1.Error.Code
+	(v1.Record_Kind)(0),        // 34: korvel.v1.Record.Kind
 }
 var file_internal_sim_history_history_proto_depIdxs = []int32{
 	6,  // 0: korvel.sim.History.devices:type_name -> korvel.sim.Device
@@ -2371,47 +2454,48 @@ var file_internal_sim_history_history_proto_depIdxs = []int32{
 	8,  // 2: korvel.sim.History.observations:type_name -> korvel.sim.Observation
 	10, // 3: korvel.sim.History.streams:type_name -> korvel.sim.Stream
 	11, // 4: korvel.sim.History.logs:type_name -> korvel.sim.GroupLog
-	14, // 5: korvel.sim.History.generations:type_name -> korvel.sim.Generations
-	15, // 6: korvel.sim.History.pushes:type_name -> korvel.sim.Push
-	16, // 7: korvel.sim.History.revocations:type_name -> korvel.sim.Revocation
-	20, // 8: korvel.sim.History.faults:type_name -> korvel.sim.Fault
-	23, // 9: korvel.sim.History.summaries:type_name -> korvel.sim.Summary
+	15, // 5: korvel.sim.History.generations:type_name -> korvel.sim.Generations
+	16, // 6: korvel.sim.History.pushes:type_name -> korvel.sim.Push
+	17, // 7: korvel.sim.History.revocations:type_name -> korvel.sim.Revocation
+	21, // 8: korvel.sim.History.faults:type_name -> korvel.sim.Fault
+	24, // 9: korvel.sim.History.summaries:type_name -> korvel.sim.Summary
 	4,  // 10: korvel.sim.History.placements:type_name -> korvel.sim.Placement
 	3,  // 11: korvel.sim.History.clock_bounds:type_name -> korvel.sim.ClockBounds
-	24, // 12: korvel.sim.ClockBounds.max_offsets:type_name -> korvel.sim.ClockBounds.MaxOffsetsEntry
-	26, // 13: korvel.sim.Placement.shards:type_name -> korvel.sim.Placement.ShardsEntry
+	25, // 12: korvel.sim.ClockBounds.max_offsets:type_name -> korvel.sim.ClockBounds.MaxOffsetsEntry
+	27, // 13: korvel.sim.Placement.shards:type_name -> korvel.sim.Placement.ShardsEntry
 	0,  // 14: korvel.sim.Attempt.operation:type_name -> korvel.sim.Attempt.Operation
-	32, // 15: korvel.sim.Attempt.code:type_name -> korvel.v1.Error.Code
-	33, // 16: korvel.sim.Observation.kind:type_name -> korvel.v1.Record.Kind
+	33, // 15: korvel.sim.Attempt.code:type_name -> korvel.v1.Error.Code
+	34, // 16: korvel.sim.Observation.kind:type_name -> korvel.v1.Record.Kind
 	9,  // 17: korvel.sim.Stream.runs:type_name -> korvel.sim.Span
 	9,  // 18: korvel.sim.Stream.gaps:type_name -> korvel.sim.Span
-	12, // 19: korvel.sim.GroupLog.records:type_name -> korvel.sim.Record
-	13, // 20: korvel.sim.GroupLog.leaves:type_name -> korvel.sim.LeafChange
-	33, // 21: korvel.sim.Record.kind:type_name -> korvel.v1.Record.Kind
-	1,  // 22: korvel.sim.LeafChange.cause:type_name -> korvel.sim.LeafChange.Cause
-	5,  // 23: korvel.sim.Revocation.sibling_uptimes:type_name -> korvel.sim.Interval
-	18, // 24: korvel.sim.Revocation.progress:type_name -> korvel.sim.Progress
-	19, // 25: korvel.sim.Revocation.exposures:type_name -> korvel.sim.Exposure
-	17, // 26: korvel.sim.Revocation.pending_lists:type_name -> korvel.sim.PendingList
-	27, // 27: korvel.sim.Revocation.group_shards:type_name -> korvel.sim.Revocation.GroupShardsEntry
-	16, // 28: korvel.sim.Revocation.follow_up:type_name -> korvel.sim.Revocation
-	5,  // 29: korvel.sim.Fault.interval:type_name -> korvel.sim.Interval
-	28, // 30: korvel.sim.Histogram.counts:type_name -> korvel.sim.Histogram.CountsEntry
-	21, // 31: korvel.sim.Second.acknowledgements:type_name -> korvel.sim.Histogram
-	21, // 32: korvel.sim.Second.deliveries:type_name -> korvel.sim.Histogram
-	5,  // 33: korvel.sim.Summary.measured:type_name -> korvel.sim.Interval
-	29, // 34: korvel.sim.Summary.counters:type_name -> korvel.sim.Summary.CountersEntry
-	30, // 35: korvel.sim.Summary.failures:type_name -> korvel.sim.Summary.FailuresEntry
-	22, // 36: korvel.sim.Summary.seconds:type_name -> korvel.sim.Second
-	21, // 37: korvel.sim.Summary.schedule_lag:type_name -> korvel.sim.Histogram
-	22, // 38: korvel.sim.Summary.probe_seconds:type_name -> korvel.sim.Second
-	31, // 39: korvel.sim.Summary.requests:type_name -> korvel.sim.Summary.RequestsEntry
-	25, // 40: korvel.sim.Placement.ShardsEntry.value:type_name -> korvel.sim.Placement.Replicas
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	13, // 19: korvel.sim.GroupLog.records:type_name -> korvel.sim.Record
+	14, // 20: korvel.sim.GroupLog.leaves:type_name -> korvel.sim.LeafChange
+	12, // 21: korvel.sim.GroupLog.jumps:type_name -> korvel.sim.SequenceJump
+	34, // 22: korvel.sim.Record.kind:type_name -> korvel.v1.Record.Kind
+	1,  // 23: korvel.sim.LeafChange.cause:type_name -> korvel.sim.LeafChange.Cause
+	5,  // 24: korvel.sim.Revocation.sibling_uptimes:type_name -> korvel.sim.Interval
+	19, // 25: korvel.sim.Revocation.progress:type_name -> korvel.sim.Progress
+	20, // 26: korvel.sim.Revocation.exposures:type_name -> korvel.sim.Exposure
+	18, // 27: korvel.sim.Revocation.pending_lists:type_name -> korvel.sim.PendingList
+	28, // 28: korvel.sim.Revocation.group_shards:type_name -> korvel.sim.Revocation.GroupShardsEntry
+	17, // 29: korvel.sim.Revocation.follow_up:type_name -> korvel.sim.Revocation
+	5,  // 30: korvel.sim.Fault.interval:type_name -> korvel.sim.Interval
+	29, // 31: korvel.sim.Histogram.counts:type_name -> korvel.sim.Histogram.CountsEntry
+	22, // 32: korvel.sim.Second.acknowledgements:type_name -> korvel.sim.Histogram
+	22, // 33: korvel.sim.Second.deliveries:type_name -> korvel.sim.Histogram
+	5,  // 34: korvel.sim.Summary.measured:type_name -> korvel.sim.Interval
+	30, // 35: korvel.sim.Summary.counters:type_name -> korvel.sim.Summary.CountersEntry
+	31, // 36: korvel.sim.Summary.failures:type_name -> korvel.sim.Summary.FailuresEntry
+	23, // 37: korvel.sim.Summary.seconds:type_name -> korvel.sim.Second
+	22, // 38: korvel.sim.Summary.schedule_lag:type_name -> korvel.sim.Histogram
+	23, // 39: korvel.sim.Summary.probe_seconds:type_name -> korvel.sim.Second
+	32, // 40: korvel.sim.Summary.requests:type_name -> korvel.sim.Summary.RequestsEntry
+	26, // 41: korvel.sim.Placement.ShardsEntry.value:type_name -> korvel.sim.Placement.Replicas
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_sim_history_history_proto_init() }
@@ -2425,7 +2509,7 @@ func file_internal_sim_history_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sim_history_history_proto_rawDesc), len(file_internal_sim_history_history_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

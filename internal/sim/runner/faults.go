@@ -80,11 +80,20 @@ func (i *injector) waitForTrigger(ctx context.Context, fault workload.Fault) boo
 	return waitForClose(ctx, reached)
 }
 
-func (i *injector) runFault(ctx context.Context, index int, fault workload.Fault) {
-	var nodes []*localcluster.Node
+// waitForTargets returns nil if ctx ends before the fault is due and its targets are free.
+func (i *injector) waitForTargets(ctx context.Context, index int, fault workload.Fault) (nodes []*localcluster.Node) {
 	for isDue := i.waitForTrigger(ctx, fault); isDue; isDue = nodes == nil && sleepFor(ctx, targetRetryInterval) {
 		nodes = i.acquireTargets(ctx, index, fault)
 	}
+	return nodes
+}
+
+func (i *injector) runFault(ctx context.Context, index int, fault workload.Fault) {
+	if fault.Kind == workload.FaultRestore {
+		i.runRestore(ctx, index, fault)
+		return
+	}
+	nodes := i.waitForTargets(ctx, index, fault)
 	name := fmt.Sprintf("fault %d (%s of %s)", index, fault.Kind, fault.Target)
 	if nodes == nil {
 		i.printProgress("%s: not injected before the measured phase ended", name)

@@ -161,7 +161,7 @@ func (t *theft) performStolenActions(ctx context.Context) {
 
 // probeNodes asks every node, from the acknowledgement on and at growing intervals, to serve the
 // stolen device (P6) and to hand out a KeyPackage of its user (P2). The checker judges the answers.
-func (t *theft) probeNodes(ctx context.Context) {
+func (t *theft) probeNodes(ctx context.Context, sessions *stolenSessions) {
 	group := t.worker.buildGroupID(t.Groups[len(t.Groups)-1])
 	var tasks sync.WaitGroup
 	for node := range t.worker.nodeClients {
@@ -169,7 +169,7 @@ func (t *theft) probeNodes(ctx context.Context) {
 		tasks.Go(func() {
 			for interval := time.Duration(0); interval < lastProbeInterval && sleepFor(ctx, interval); interval = max(2*interval, firstProbeInterval) {
 				fetch := &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{MaxBytes: 1}}
-				_, _ = t.sessions.callNode(ctx, node, &korvelv1.Request{GroupId: group[:], Body: fetch})
+				_, _ = sessions.callNode(ctx, node, &korvelv1.Request{GroupId: group[:], Body: fetch})
 			}
 		})
 	}

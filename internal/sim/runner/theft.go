@@ -78,7 +78,7 @@ func (t *theft) runRevocation(ctx context.Context, reported time.Time, listReade
 	})
 	tasks.Go(func() {
 		if t.waitForAcknowledgement(pending) {
-			t.probeNodes(ctx)
+			t.probeNodes(ctx, t.sessions)
 		}
 	})
 	for index := range t.staleAdds {

@@ -72,7 +72,7 @@ func (d *simulatedDevice) runOperation(ctx context.Context, operation plan.Opera
 	case plan.OperationAdd:
 		_, err = d.AddMembers(ctx, group, d.worker.formatUserName(operation.Target))
 	case plan.OperationRemove:
-		_, err = d.RemoveMembers(ctx, group, d.worker.formatUserName(operation.Target))
+		err = d.removeMember(ctx, group, operation.Target)
 	default:
 		_, err = d.UpdateLeaf(ctx, group)
 	}

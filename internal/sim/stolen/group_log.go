@@ -37,11 +37,13 @@ func (d *Device) ReadGroupLog(groupID []byte, records []*korvelv1.Record, joins 
 			}
 		}
 	}
+	allStates := slices.Concat(states, group.attempted, group.older)
+	states = selectLoggedStates(states, group.older, records)
 	if len(states) == 0 {
 		return Exposure{}, nil
 	}
 	first := slices.MinFunc(states, compareEpochs)
-	replay := groupReplay{device: d, states: slices.Concat(states, group.attempted, group.older), advancedStates: map[*mls.Group]*mls.Group{}}
+	replay := groupReplay{device: d, states: allStates, advancedStates: map[*mls.Group]*mls.Group{}}
 	replay.depositedEpochs = group.depositedEpochs
 	replay.search = newKeySearch(d, first, replay.states)
 	replay.exposure = Exposure{HasEpoch: true, HighestEpoch: slices.MaxFunc(states, compareEpochs).Epoch()}

@@ -220,7 +220,15 @@ func (v *validator) checkFault(path string, f Fault, w *Workload) {
 		v.require(f.At == nil || f.At.Duration > 0, "%sat is 0, before any traffic from which to compute the limit", path)
 	} else {
 		v.require(f.Factor == 0, "%sfactor needs kind %q", path, FaultLimitBandwidth)
-		v.require(f.Target != TargetAll, "%starget %q needs kind %q", path, f.Target, FaultLimitBandwidth)
+		v.require(f.Target != TargetAll || f.Kind == FaultRestore,
+			"%starget %q needs kind %q or %q", path, f.Target, FaultLimitBandwidth, FaultRestore)
+	}
+	if f.Kind == FaultRestore {
+		v.require(f.Target == TargetAll && f.At != nil, "%skind %q needs target %q and at", path, f.Kind, TargetAll)
+		v.require(f.At == nil || f.BackupAge.Duration > 0 && f.BackupAge.Duration <= f.At.Duration,
+			"%sbackup_age is %v, expected a positive value of at most at", path, f.BackupAge)
+	} else {
+		v.require(f.BackupAge.Duration == 0, "%sbackup_age needs kind %q", path, FaultRestore)
 	}
 	v.require(f.Target != TargetZone || w.Cluster.ZoneCount >= 3, "%starget %q needs cluster.zones of at least 3", path, f.Target)
 	hasOneTarget := f.Target != TargetHotGroupQuorum && f.Target != TargetZone

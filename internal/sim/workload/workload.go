@@ -51,6 +51,8 @@ const (
 	FaultPartialPartition = "partial_partition"
 	// FaultLimitBandwidth caps all traffic of a node. It may overlap the other kinds.
 	FaultLimitBandwidth = "limit_bandwidth"
+	// FaultRestore stops the cluster and returns it to a backup.
+	FaultRestore = "restore"
 )
 
 // Values of Fault.Target.
@@ -72,6 +74,7 @@ var (
 	}
 	faultKinds = []string{
 		FaultKill, FaultPause, FaultPartition, FaultPartialPartition, FaultEmptyDisk, FaultOldDisk, FaultLimitBandwidth,
+		FaultRestore,
 	}
 	stolenActions = []string{
 		"send", "commit", "hijack_leaf", "upload_key_packages", "create_groups",
@@ -204,6 +207,8 @@ type Fault struct {
 	Duration   Duration  `toml:"duration"`
 	// Factor times the mean rate at which the nodes have sent is the cap of FaultLimitBandwidth.
 	Factor float64 `toml:"factor"`
+	// BackupAge is how long before At the backup of FaultRestore starts.
+	BackupAge Duration `toml:"backup_age"`
 }
 
 // RandomFaults is the [random_faults] table: further faults, drawn from the seed.

@@ -1,0 +1,90 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"sync"
+
+	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/restore"
+	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/internal/sim/observe"
+	"korvel.example/korvel/internal/sim/workload"
+)
+
+// runRestore backs the cluster up under load, and later stops it and returns it to that backup.
+func (i *injector) runRestore(ctx context.Context, index int, fault workload.Fault) {
+	name, directory := fmt.Sprintf("fault %d (restore)", index), filepath.Join(i.Directory, fmt.Sprintf("backup-%d", index))
+	if !sleepUntil(ctx, i.start.Add(fault.At.Duration-fault.BackupAge.Duration)) {
+		return
+	}
+	record := &history.Fault{Kind: fault.Kind, Target: fault.Target, BackupTime: history.GetTime()}
+	// A restore that has begun is completed, even after the measured phase.
+	completing, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.Workload.Duration.Duration+operationTimeout+doneTimeout)
+	defer cancel()
+	if i.reportError(name, i.cluster.CreateBackup(completing, directory)) {
+		return
+	}
+	nodes := i.waitForTargets(ctx, index, fault)
+	if nodes == nil {
+		i.printProgress("%s: not injected before the measured phase ended", name)
+		return
+	}
+	for _, node := range nodes {
+		record.Nodes = append(record.Nodes, uint32(node.ID))
+	}
+	i.reportError(name, applyToNodes(nodes, (*localcluster.Node).Kill))
+	record.Interval = &history.Interval{Start: history.GetTime()}
+	i.printProgress("%s: all nodes are down for %v", name, fault.Duration)
+	sleepFor(ctx, fault.Duration.Duration)
+	i.reportError(name, i.cluster.RestoreBackup(completing, directory))
+	incarnation, err := i.cluster.ResumeShards(completing, restore.Options{})
+	record.Interval.End = history.GetTime()
+	i.releaseTargets(nodes, fault)
+	i.recorder.Record(&history.History{Faults: []*history.Fault{record}})
+	if !i.reportError(name, err) {
+		i.printProgress("%s: serving in incarnation %d", name, incarnation)
+		i.followReopenedRevocations(completing)
+	}
+}
+
+// followReopenedRevocations tries each revoked device on every node, and reads its status until it is done again.
+func (i *injector) followReopenedRevocations(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, doneTimeout)
+	defer cancel()
+	var tasks sync.WaitGroup
+	for _, r := range i.revocations {
+		for _, t := range r.thefts {
+			if !isClosed(t.acknowledged) {
+				continue
+			}
+			tasks.Go(func() {
+				sessions := t.openStolenSessions(ctx)
+				defer sessions.close()
+				t.probeNodes(ctx, sessions)
+			})
+			if t.findLiveSibling() != nil {
+				tasks.Go(func() {
+					listReader := t.newAdministrator()
+					defer listReader.close()
+					t.watchPendingList(ctx, listReader)
+				})
+			}
+		}
+	}
+	tasks.Wait()
+}
+
+// removeMember records an acknowledged removal, which must outlast a restore (P9).
+func (d *simulatedDevice) removeMember(ctx context.Context, group deviceengine.GroupID, user int) error {
+	position, err := d.RemoveMembers(ctx, group, d.worker.formatUserName(user))
+	if err == nil && d.worker.hasFault(workload.FaultRestore) {
+		d.worker.recorder.Record(&history.History{Attempts: []*history.Attempt{{
+			Device: uint32(d.index), Operation: history.Attempt_REMOVAL, Group: observe.GetGroupKey(group[:]),
+			Sequence: position.Sequence, User: uint32(user),
+		}}})
+	}
+	return err
+}
