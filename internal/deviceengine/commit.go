@@ -72,6 +72,8 @@ type submission struct {
 	operation     *virtualclient.Operation
 	heldProposals [][]byte
 	proposal      *ownProposal
+	// baseSequence is the log position of the state from which the message was built.
+	baseSequence uint64
 	// revocationCount is that of the new own leaf.
 	revocationCount uint64
 }
@@ -104,14 +106,11 @@ func (g *group) submitUntilAccepted(ctx context.Context, plan commitPlan, prepar
 				return *position, nil
 			}
 		}
-		sequence := g.getView().sequence
 		if result, err = g.attemptCommit(ctx, plan, result.conflict); result.proposal != nil {
 			proposals = append(proposals, result.proposal)
 		} else if isAnyError(err, ErrNotMember, ErrAlreadyMember) && attemptCount == 1 {
 			// The state may be behind, or the leaf evicted.
 			err = g.sync(ctx)
-		} else if hasCode(err, korvelv1.Error_INVALID_ARGUMENT) && g.wasRestoredAfter(ctx, sequence) {
-			err = nil
 		}
 		if err != nil {
 			return Position{}, err
@@ -200,6 +199,7 @@ func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Confl
 		return nil, err
 	}
 	prepared := newCommitSubmission(committed, t.sequence, generation)
+	prepared.baseSequence = t.sequence
 	prepared.heldProposals, prepared.request.GetCommit().CanPropose = held, plan.canPropose()
 	prepared.request.GetCommit().MembershipTags = listMembershipTags(options.References)
 	t.pendingCommit = &pendingCommit{prepared.observation.Commit, committed.Group, committed.Summary, committed.Operation}
@@ -275,6 +275,7 @@ func (t *transaction) prepareUpdateProposal(generation generation) (*submission,
 		request:         &korvelv1.Request{Body: &korvelv1.Request_ProposeUpdate{ProposeUpdate: request}},
 		observation:     Observation{Epoch: t.epoch, Commit: request.Proposal},
 		proposal:        proposal,
+		baseSequence:    t.sequence,
 		revocationCount: generation.revocationCount,
 	}, nil
 }
@@ -313,6 +314,9 @@ func (g *group) submit(ctx context.Context, prepared *submission) (attemptResult
 	response, err := g.call(ctx, prepared.request)
 	if err != nil {
 		d.consumeIfRefused(prepared.operation, err)
+		if hasCode(err, korvelv1.Error_INVALID_ARGUMENT) && g.wasRestoredAfter(ctx, prepared.baseSequence) {
+			return attemptResult{}, nil
+		}
 		return attemptResult{}, err
 	}
 	reply := response.GetCommit()

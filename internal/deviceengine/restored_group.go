@@ -125,14 +125,21 @@ func (g *group) ensureRebuilt(ctx context.Context) (wasPending bool, err error) 
 				continue
 			}
 		}
-		// Another device, whose lease had not expired when this one's began, may have removed the same users.
-		if _, isRace := errors.AsType[*missingLeafError](err); err != nil && (!isRace || !g.getView().isMember()) {
+		if err != nil && !g.wasRebuildInterrupted(ctx, lease, err) {
 			return true, err
 		}
 		if err := backoff.Sleep(ctx, minRebuildPollDelay+backoff.ComputeDelay(attemptCount, minRepairPollInterval)); err != nil {
 			return true, err
 		}
 	}
+}
+
+// wasRebuildInterrupted reports that err is due to an earlier holder of the lease, which has removed the same
+// users or replaced this device's leaf, or to another restore.
+func (g *group) wasRebuildInterrupted(ctx context.Context, lease *korvelv1.LeaseRepairResponse, err error) bool {
+	missing, isMissing := errors.AsType[*missingLeafError](err)
+	return isMissing && missing.user != g.device.User() || errors.Is(err, errNotActive) ||
+		lease != nil && g.wasRestoredAfter(ctx, lease.RestoreSequence)
 }
 
 func (g *group) rebuildGroup(ctx context.Context, lease *korvelv1.LeaseRepairResponse) error {

@@ -78,7 +78,9 @@ func (g *group) prepareResync(response *korvelv1.GetGroupInfoResponse, seenEpoch
 	if err != nil {
 		return nil, err
 	}
-	return newCommitSubmission(committed, math.MaxUint64, generation), nil
+	prepared := newCommitSubmission(committed, math.MaxUint64, generation)
+	prepared.baseSequence = response.HeadSequence
+	return prepared, nil
 }
 
 // findLeafInPrunedTree returns the leaf of user, or mls.NoLeaf. It skips pruned subtrees.

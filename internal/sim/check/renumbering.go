@@ -45,8 +45,9 @@ func (c *checker) renumberStreams() {
 			lostMessages[o.Group] = append(lostMessages[o.Group], o.Sequence)
 		}
 	}
-	for _, sequences := range lostMessages {
+	for group, sequences := range lostMessages {
 		slices.Sort(sequences)
+		lostMessages[group] = slices.Compact(sequences)
 	}
 	for _, stream := range c.history.Streams {
 		g, lost := c.groups[stream.Group], lostMessages[stream.Group]
