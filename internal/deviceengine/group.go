@@ -265,12 +265,12 @@ func (g *group) trimQueue() {
 func (g *group) getApplicableRecords() []*korvelv1.Record {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if len(g.queue) > 0 && g.queue[0].Kind == korvelv1.Record_RESTORE && getPreviousSequence(g.queue[0]) <= g.view.sequence {
-		return g.queue[:1]
-	}
 	count := 0
 	for count < len(g.queue) && g.queue[count].Sequence == g.view.sequence+1+uint64(count) {
 		count++
+	}
+	if count == 0 {
+		return selectNextRestore(g.queue, g.view.sequence)
 	}
 	return g.queue[:count]
 }

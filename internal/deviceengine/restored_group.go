@@ -44,6 +44,17 @@ func getPreviousSequence(record *korvelv1.Record) uint64 {
 	return record.Sequence - 1
 }
 
+// selectNextRestore returns the RESTORE record of queue that follows cursor, if there is one. The records
+// before it in queue are from a lost incarnation.
+func selectNextRestore(queue []*korvelv1.Record, cursor uint64) []*korvelv1.Record {
+	for index, record := range queue {
+		if restore := parseRestore(record); restore != nil && restore.PreviousSequence <= cursor {
+			return queue[index : index+1]
+		}
+	}
+	return nil
+}
+
 // getSeenEpoch returns the highest epoch that the device has seen in the history that leads to sequence.
 func (p progress) getSeenEpoch(sequence uint64) uint64 {
 	if isLaterIncarnation(sequence, p.sequence) {

@@ -42,6 +42,24 @@ func FetchGroupLog(ctx context.Context, caller Caller, groupID []byte, cursor ui
 	}
 }
 
+// FetchJoins returns the retained joins of caller's user in groupID, oldest first.
+func FetchJoins(ctx context.Context, caller Caller, groupID []byte) (joins []*korvelv1.GetJoinResponse, _ error) {
+	for minSequence := uint64(1); ; {
+		request := &korvelv1.Request_GetJoin{GetJoin: &korvelv1.GetJoinRequest{MinSequence: minSequence}}
+		response, err := caller.Call(ctx, &korvelv1.Request{GroupId: groupID, Body: request})
+		if korvelv1.GetErrorCode(err) == korvelv1.Error_NOT_MEMBER {
+			return joins, nil
+		} else if err != nil {
+			return nil, err
+		}
+		join := response.GetJoin()
+		joins, minSequence = append(joins, join), join.GetSequence()+1
+		if minSequence > join.GetLatestSequence() {
+			return joins, nil
+		}
+	}
+}
+
 // FetchAccount returns the records and memberships of caller's account.
 func FetchAccount(ctx context.Context, caller Caller) (*korvelv1.AccountUpdate, error) {
 	account, cursors := &korvelv1.AccountUpdate{}, &korvelv1.SyncAccountRequest{}

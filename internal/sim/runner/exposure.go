@@ -85,17 +85,16 @@ func addSearchHints(_ context.Context, r *revocation) error {
 	return nil
 }
 
-// leakLog hands records, the deposits, and the first join of a group outside the plan, to the stolen states of r.
+// leakLog hands records, the deposits, and the joins of a restored group or one outside the plan,
+// to the stolen states of r.
 func (v *verifier) leakLog(ctx context.Context, r *revocation, id deviceengine.GroupID, records []*korvelv1.Record) error {
 	key, deposits := observe.GetGroupKey(id[:]), v.depositLog.listDeposits(id)
 	var joins []*korvelv1.GetJoinResponse
-	if v.plan.FindGroup(key) == nil {
-		request := &korvelv1.Request_GetJoin{GetJoin: &korvelv1.GetJoinRequest{MinSequence: 1}}
-		response, err := v.getSession(r.User).Call(ctx, &korvelv1.Request{GroupId: id[:], Body: request})
-		if err != nil && korvelv1.GetErrorCode(err) != korvelv1.Error_NOT_MEMBER {
+	isRestored := slices.ContainsFunc(records, func(record *korvelv1.Record) bool { return record.Kind == korvelv1.Record_RESTORE })
+	if v.plan.FindGroup(key) == nil || isRestored && len(r.siblings) > 0 {
+		var err error
+		if joins, err = audit.FetchJoins(ctx, v.getSession(r.User), id[:]); err != nil {
 			return err
-		} else if err == nil {
-			joins = append(joins, response.GetJoin())
 		}
 	}
 	for _, t := range r.thefts {
