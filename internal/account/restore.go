@@ -198,8 +198,12 @@ func (e *editor) reopenRevocations() {
 			return kept.RevocationCount == status.RevocationCount
 		})
 		status.Done, status.RefreshedCount, status.DelegatedCount, status.EvictedCount = false, 0, 0, 0
-		status.ReopenedIncarnation = e.editShardState().Incarnation
 		e.Revocations = append(e.Revocations, status)
+	}
+	for _, status := range e.Revocations {
+		if !status.Done { // A device may have heard that it is done.
+			status.ReopenedIncarnation = e.editShardState().Incarnation
+		}
 	}
 	slices.SortFunc(e.Revocations, func(a, b *korvelv1.RevocationStatus) int { return cmp.Compare(a.RevocationCount, b.RevocationCount) })
 	e.EvictionCount, e.ReopenedUnixMs, e.change.HasRevocation = 0, e.unixMs, true

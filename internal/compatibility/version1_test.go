@@ -26,6 +26,7 @@ import (
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/pki"
+	"korvel.example/korvel/internal/restore"
 	"korvel.example/korvel/internal/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
@@ -200,6 +201,21 @@ func TestVersion1RecordsMoveToSegments(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	verifyVersion1Data(t, a)
+}
+
+func TestVersion1DataIsRestoredAfterTheUpgrade(t *testing.T) {
+	a, directory := startArchive(t, "testdata/version1.zip", 0), t.TempDir()
+	a.requireNoError(a.cluster.CreateBackup(a.ctx, directory))
+	phone := a.openDevice("ama-phone")
+	_, err := phone.WatchRevocation(a.ctx, a.getDeviceID("ama-laptop"), nil)
+	a.requireNoError(errors.Join(err, a.cluster.RestoreBackup(a.ctx, directory)))
+	_, err = a.cluster.ResumeShards(a.ctx, restore.Options{})
+	a.requireNoError(err)
+	status, err := phone.WatchRevocation(a.ctx, a.getDeviceID("ama-laptop"), nil)
+	a.requireNoError(err)
+	a.requireDone(status, 3)
+	a.requireDone(a.fetchRevocation("ama-laptop"), 3)
+	a.requireDone(a.fetchRevocation("kofi-laptop"), 2)
 }
 
 func verifyVersion1Data(t *testing.T, a *archive) {

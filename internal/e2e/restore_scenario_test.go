@@ -26,8 +26,10 @@ type restoreScenario struct {
 	events map[*fixture.Device][]deviceengine.Event
 }
 
-func newRestoreScenario(t *testing.T) *restoreScenario {
-	options := &localcluster.Options{Configure: func(config *node.Config) {
+func newRestoreScenario(t *testing.T) *restoreScenario { return newRestoreScenarioWithNodes(t, 3) }
+
+func newRestoreScenarioWithNodes(t *testing.T, nodeCount int) *restoreScenario {
+	options := &localcluster.Options{NodeCount: nodeCount, Configure: func(config *node.Config) {
 		config.Cluster.AccountShards, config.Cluster.GroupShards = 2, 2
 	}}
 	return &restoreScenario{newScenario(t, options), map[*fixture.Device][]deviceengine.Event{}}
@@ -69,21 +71,35 @@ func (s *restoreScenario) stopSurvivor() func(...func(*localcluster.Node) error)
 	s.requireNoError(nodes[1].Kill())
 	s.requireSuccess(s.Cluster.ResumeShards(s.ctx, restore.Options{}))
 	s.requireNoError(errors.Join(nodes[0].Stop(), nodes[1].Restart()))
-	return func(edits ...func(*localcluster.Node) error) {
-		s.requireNoError(errors.Join(nodes[1].Kill(), nodes[2].Kill()))
-		for _, lost := range nodes[1:] {
-			for _, edit := range append(edits, (*localcluster.Node).EraseDisk, (*localcluster.Node).Restart) {
-				s.requireNoError(edit(lost))
+	return func(edits ...func(*localcluster.Node) error) { s.recoverUnsafely(nodes[0], nodes[1:], edits...) }
+}
+
+// recoverUnsafely empties lostNodes, starts survivor, and recovers the shards that have lost their quorum.
+func (s *restoreScenario) recoverUnsafely(
+	survivor *localcluster.Node, lostNodes []*localcluster.Node, edits ...func(*localcluster.Node) error,
+) (recoveredCount int) {
+	steps := append([]func(*localcluster.Node) error{(*localcluster.Node).Kill, (*localcluster.Node).EraseDisk}, edits...)
+	for _, step := range append(steps, (*localcluster.Node).Restart) {
+		for _, lost := range lostNodes {
+			s.requireNoError(step(lost))
+		}
+	}
+	s.requireNoError(survivor.Restart())
+	s.waitUntil("the survivor answers", func() bool {
+		_, err := survivor.FetchEndpoint(s.ctx, "/healthz")
+		return err == nil
+	})
+	s.requireNoError(s.Cluster.RunAsOperator(s.ctx, func(client *cluster.Node) error {
+		for _, id := range client.Router().Layout().ListShards(shard.KindPlacement, shard.KindAccount, shard.KindGroup) {
+			if err := client.RecoverShardUnsafely(s.ctx, id); err == nil {
+				recoveredCount++
+			} else if !errors.Is(err, cluster.ErrHasQuorum) {
+				return err
 			}
 		}
-		s.requireNoError(nodes[0].Restart())
-		s.requireNoError(s.Cluster.RunAsOperator(s.ctx, func(client *cluster.Node) (err error) {
-			for _, id := range client.Router().Layout().ListShards(shard.KindPlacement, shard.KindAccount, shard.KindGroup) {
-				err = errors.Join(err, client.RecoverShardUnsafely(s.ctx, id))
-			}
-			return err
-		}))
-	}
+		return nil
+	}))
+	return recoveredCount
 }
 
 func (s *restoreScenario) resumeShards(options restore.Options) {
@@ -184,9 +200,13 @@ func (s *restoreScenario) verifyConvergence(group deviceengine.GroupID, devices 
 	})
 }
 
-// revokeLaptop returns when the revocation is done.
+// revokeLaptop returns when the revocation is done and the user can be invited again.
 func (s *restoreScenario) revokeLaptop(sibling *fixture.Device) {
 	s.t.Helper()
 	s.requireSuccess(sibling.Revoke(s.ctx, s.laptop.ID()))
 	s.requireSuccess(sibling.WatchRevocation(s.ctx, s.laptop.ID(), nil))
+	s.waitUntil("the user has a new KeyPackage", func() bool {
+		_, err := s.colleague.ClaimKeyPackage(s.ctx, s.user)
+		return err == nil
+	})
 }

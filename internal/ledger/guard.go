@@ -177,6 +177,7 @@ func (g *guard) RunLeader(ctx context.Context) {
 			g.refuseRequests(ctx, status.RollbackCause)
 		default:
 			g.verifyAndServe(ctx, status.State)
+			shard.SleepContext(ctx, retryDelay)
 		}
 		g.releaseRequests("")
 	}
@@ -211,8 +212,13 @@ func (g *guard) verifyAndServe(ctx context.Context, state *ledgerpb.State) {
 		g.fenceShard(ctx, cause)
 	}
 	if cause != "" || !isDecided {
-		shard.SleepContext(ctx, retryDelay)
 		return
+	}
+	// Data that has served a request of this format has a position, so a restore knows where its ledger continues.
+	if state.Position == 0 {
+		if _, err := g.executeCommand(ctx, &ledgerpb.Command{Body: &ledgerpb.Command_Tick{Tick: &ledgerpb.Tick{}}}); err != nil {
+			return
+		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	current := newReplicator(ctx, g)

@@ -17,7 +17,9 @@ const (
 	tickInterval = time.Second
 	// pollInterval is the period at which the leader looks for new members and for a reason to tick.
 	pollInterval = 250 * time.Millisecond
-	retryDelay   = 100 * time.Millisecond
+	// probeInterval is the period at which the leader of an idle shard looks for a copy that was emptied.
+	probeInterval = 3 * time.Second
+	retryDelay    = 100 * time.Millisecond
 	// expiryIntervalTicks spaces the deletions from the copies, each of which is a range deletion.
 	expiryIntervalTicks = 3600
 )
@@ -42,8 +44,10 @@ type sender struct {
 	node   NodeSource
 	wake   chan struct{}
 	cancel context.CancelFunc
-	// head is the node's latest reply to an append, and so durable. Writes hold the replicator's mutex.
+	// head is the node's latest reply, and durable there. Writes hold the replicator's mutex.
 	head *ledgerpb.Head
+	// needsProbe makes the next request an empty one, which only obtains the head.
+	needsProbe bool
 	// expiryTickCount is the shard's tick count at the latest deletion of expired entries.
 	expiryTickCount uint64
 }
@@ -105,10 +109,10 @@ func (r *replicator) runTicks() {
 		if err != nil {
 			continue
 		}
-		isReplicated, _ := r.requestPosition(max(status.State.Position, 1))
+		isReplicated, _ := r.requestPosition(status.State.Position)
 		if r.guard.needsTick.Load() {
 			delay = tickInterval
-		} else if status.State.Position > 0 && (status.State.IsReplicated || !isReplicated) {
+		} else if status.State.IsReplicated || !isReplicated {
 			continue
 		}
 		tick := &ledgerpb.Command{Body: &ledgerpb.Command_Tick{Tick: &ledgerpb.Tick{IsReplicated: isReplicated}}}
@@ -160,6 +164,8 @@ func (s *sender) sendEntries(ctx context.Context) {
 		} else if isCurrent {
 			select {
 			case <-s.wake:
+			case <-time.After(probeInterval):
+				s.needsProbe = true
 			case <-ctx.Done():
 			}
 		}
@@ -167,10 +173,9 @@ func (s *sender) sendEntries(ctx context.Context) {
 }
 
 func (s *sender) sendBatch(ctx context.Context) (isCurrent bool, err error) {
-	// The first request is empty, and only obtains the head.
 	request := &ledgerpb.AppendRequest{ShardId: uint32(s.guard.replica.ShardID()), AfterIndex: s.head.GetLastIndex()}
 	class := traffic.Revocation
-	if s.head != nil {
+	if s.head != nil && !s.needsProbe {
 		var state *ledgerpb.State
 		err := s.guard.replica.ViewSnapshot(func(reader shard.Reader) error {
 			if state = readState(reader); state.Position > s.head.Position {
@@ -190,6 +195,7 @@ func (s *sender) sendBatch(ctx context.Context) (isCurrent bool, err error) {
 	}
 	head, err := s.node.appendEntries(traffic.WithClass(ctx, class), request)
 	if err == nil {
+		s.needsProbe = false
 		s.recordProgress(func() { s.head = head })
 	}
 	return false, err

@@ -140,7 +140,8 @@ func (s *Store) AppendEntries(_ context.Context, request *ledgerpb.AppendRequest
 	shardMutex.(*sync.Mutex).Lock()
 	defer shardMutex.(*sync.Mutex).Unlock()
 	head, err := s.readHead(request.ShardId)
-	if err != nil || head.LastIndex < request.AfterIndex || request.Head != nil && request.Head.Position < head.Position {
+	isEmpty, isOutdated := request.Head == nil && len(request.Entries) == 0, request.Head != nil && request.Head.Position < head.Position
+	if err != nil || isEmpty || isOutdated || head.LastIndex < request.AfterIndex {
 		return head, err
 	}
 	batch := s.db.NewBatch()

@@ -28,7 +28,8 @@ func writeHistory(t *testing.T, h *history.History, workerCount uint32) string {
 // checkHistory checks h through a file, and requires the result of checking it as one partition.
 func checkHistory(t *testing.T, h *history.History) *Result {
 	t.Helper()
-	expected := newRun(h).checkPartition(h)
+	whole := h.CloneVT() // A check renumbers a history that has a restore.
+	expected := newRun(whole).checkPartition(whole)
 	_, actual, err := CheckFiles(writeHistory(t, h, 1))
 	if err != nil || len(actual.Violations) != len(expected.Violations) || !maps.Equal(actual.ViolationCounts, expected.ViolationCounts) ||
 		!maps.Equal(actual.CheckedCounts, expected.CheckedCounts) || !maps.Equal(actual.GapCounts, expected.GapCounts) ||

@@ -1,0 +1,30 @@
+package deviceengine_test
+
+import (
+	"strings"
+	"testing"
+
+	"korvel.example/korvel/internal/deviceengine"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// TestJoinFromAnUncertifiedRestoreIsRefused has a proxy, which lacks the issuer key, date an old Welcome after
+// a restore that never happened.
+func TestJoinFromAnUncertifiedRestoreIsRefused(t *testing.T) {
+	h := newHarness(t)
+	p := h.startProxy()
+	owner, member := h.enrolUser(), h.enrolUser(p.configureDevice)
+	group := h.createGroup(owner, member)
+	h.requireSuccess(owner.RemoveMembers(h.ctx, group, member.User()))
+	h.receiveEvent(member, deviceengine.EventRemoved)
+	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		for _, response := range frame.Responses {
+			if join := response.GetJoin(); join != nil {
+				join.Sequence += korvelv1.ComputeIncarnationStart(1)
+			}
+		}
+	})
+	if err := member.SyncGroup(h.ctx, group); err == nil || !strings.Contains(err.Error(), "has not certified") {
+		t.Fatalf("SyncGroup returned %v, expected the refusal of an uncertified restore", err)
+	}
+}

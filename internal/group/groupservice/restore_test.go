@@ -1,0 +1,73 @@
+package groupservice
+
+import (
+	"testing"
+	"time"
+
+	"korvel.example/korvel/internal/group/grouptest"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard/shardtest"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+var restoreSequence = korvelv1.ComputeIncarnationStart(1)
+
+// restoreGroup appends a RESTORE record, after the lost removals of removed.
+func (f *fixture) restoreGroup(removed ...*grouptest.Member) {
+	removals := &servicepb.RestoreStep{Kind: servicepb.RestoreStep_APPLY_REMOVALS, Incarnation: 1}
+	for _, member := range removed {
+		membership := &korvelv1.Membership{GroupId: f.id[:], State: korvelv1.Membership_REMOVED, Sequence: 100}
+		removals.Reports = append(removals.Reports, &servicepb.MembershipReport{User: member.User, Membership: membership})
+	}
+	mark := &servicepb.RestoreStep{Kind: servicepb.RestoreStep_RESTORE_GROUPS, Incarnation: 1}
+	for _, step := range []*servicepb.RestoreStep{removals, removals, mark, mark} {
+		if _, err := servicepb.Restore.Call(f.Context(), f.cluster.Router(shardtest.DataNode), groupShard, step); err != nil {
+			f.Fatal(err)
+		}
+	}
+}
+
+func TestRestoredGroupAcceptsNoMessageUntilRemovedLeavesAreGone(t *testing.T) {
+	runWithGroup(t, 3, func(f *fixture) {
+		sender, removed := f.members[0], f.members[2]
+		kept, inFlight := sender.BuildMessage("kept"), sender.BuildMessage("in flight")
+		f.requireSequence(f.submitRequest(sender, kept), 3)
+		f.restoreGroup(removed)
+		f.requireSequence(f.submitRequest(sender, kept), 3)
+		f.requireError(sender, inFlight, korvelv1.Error_WRONG_EPOCH)
+		finish := &korvelv1.LeaseRepairRequest{Release: true, RebuiltSequence: restoreSequence}
+		f.requireError(removed, finish, korvelv1.Error_NOT_MEMBER)
+		f.requireError(removed, &korvelv1.GetGroupInfoRequest{}, korvelv1.Error_NOT_MEMBER)
+
+		f.syncMembers(sender, sender)
+		f.commitProposals(sender)
+		f.requireError(sender, sender.BuildMessage("early"), korvelv1.Error_REBUILD_REQUIRED)
+		f.requireError(sender, finish, korvelv1.Error_REBUILD_REQUIRED)
+		f.commitProposals(sender, removed.BuildRemove())
+		f.requireSuccess(sender, finish)
+		f.requireSequence(f.submitRequest(sender, sender.BuildMessage("later")), restoreSequence+3)
+
+		// A cursor from before the restore means that the epoch is a lost one with the same number.
+		stale := sender.BuildMessage("of a lost epoch")
+		stale.AfterSequence = 5
+		f.requireError(sender, stale, korvelv1.Error_WRONG_EPOCH)
+	})
+}
+
+func TestRestoredLogMovesToSegmentsAndExpires(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		member := f.members[0]
+		f.restoreGroup()
+		for _, delay := range []time.Duration{0, testRetention / 2} {
+			time.Sleep(delay)
+			before, after := f.fetchRecords(member, 0).Records, f.fetchRecords(member, 9).Records
+			if len(before) != 2 || len(after) != 1 || after[0].Sequence != restoreSequence {
+				f.Fatalf("after %v, fetched %d records and then %v, expected 2 and the RESTORE record", delay, len(before), after)
+			}
+		}
+		time.Sleep(testRetention)
+		if fetched := f.fetchRecords(member, 0); len(fetched.Records) > 0 || fetched.HeadSequence != restoreSequence {
+			f.Fatalf("fetched %v, expected no record and head %d", fetched, restoreSequence)
+		}
+	})
+}

@@ -1,0 +1,225 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/internal/ledger/ledgerpb"
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/shardtest"
+)
+
+var testShard = shard.NewID(shard.KindAccount, 0)
+
+// appendingService adds each request to the ledger, and answers once that is replicated.
+type appendingService struct {
+	replica  shard.Replica
+	replayed []string
+}
+
+func (s *appendingService) Apply(store shard.Store, command []byte) any {
+	if text, isReplay := strings.CutPrefix(string(command), "replay "); isReplay {
+		s.replayed = append(s.replayed, text)
+	} else {
+		Append(store, []byte("replay "+text))
+	}
+	return nil
+}
+
+func (*appendingService) ResetCaches()              {}
+func (*appendingService) ObserveApplied([]any)      {}
+func (*appendingService) RunLeader(context.Context) {}
+
+func (s *appendingService) HandleRequest(request shard.Request) {
+	request.ServeInGoroutine(func(ctx context.Context, payload []byte) ([]byte, error) {
+		if _, err := s.replica.Propose(ctx, payload); err != nil {
+			return nil, err
+		}
+		return nil, WaitForReplication(ctx, s.replica)
+	})
+}
+
+type threeVoterReplica struct{ shard.Replica }
+
+func (threeVoterReplica) ListMemberNodes() (voters, learners []shard.NodeID) {
+	return []shard.NodeID{1, 2, 3}, nil
+}
+
+// fixture is one shard with three voters. A node is unreachable until startNode.
+type fixture struct {
+	*testing.T
+	cluster *shardtest.Cluster
+}
+
+func newFixture(t *testing.T) fixture {
+	t.Parallel()
+	factory := WrapFactory(func(replica shard.Replica, _ shard.Router) shard.Service {
+		return &appendingService{replica: replica}
+	}, slog.New(slog.DiscardHandler))
+	return fixture{t, shardtest.NewCluster(t, shard.Layout{AccountShardCount: 1}, map[shard.Kind]shard.ServiceFactory{
+		shard.KindAccount: func(replica shard.Replica, router shard.Router) shard.Service {
+			return factory(threeVoterReplica{replica}, router)
+		},
+	})}
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openTestStore(t *testing.T, node shard.NodeID) *Store {
+	store, err := OpenStore(t.TempDir(), node)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, store.Close()) })
+	return store
+}
+
+// startNode gives node an empty store.
+func (f fixture) startNode(node shard.NodeID) *Store {
+	store := openTestStore(f.T, node)
+	store.Serve(f.cluster.Router(node))
+	return store
+}
+
+func (f fixture) submitEntry(ctx context.Context, text string) error {
+	_, err := f.cluster.Router(1).Call(ctx, testShard, 1, []byte(text))
+	return err
+}
+
+func (f fixture) waitUntil(description string, isMet func() bool) {
+	f.Helper()
+	for deadline := time.Now().Add(time.Minute); !isMet(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}
+
+func (f fixture) readStatus() *ledgerpb.Status {
+	status, err := Control.Call(f.Context(), f.cluster.Router(1), testShard, &ledgerpb.Command{})
+	requireNoError(f.T, err)
+	return status
+}
+
+func (f fixture) findCopies(sources ...Source) Copies {
+	return FindCopies(f.Context(), testShard, sources)
+}
+
+func TestEntryIsAcknowledgedOnlyOnAMajority(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.startNode(1), f.startNode(2)
+	requireNoError(t, f.submitEntry(t.Context(), "a"))
+	if f.findCopies(first).HasMajority() || !f.findCopies(first, second).HasMajority() {
+		t.Fatal("expected a majority with two copies, and none with one")
+	}
+	f.cluster.Router(2).RegisterNodeHandler(appendToNode.Method, func(request shard.Request) { request.Reply(nil, errStoreClosed) })
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	if err := f.submitEntry(ctx, "b"); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("with one copy the error is %v, expected a timeout", err)
+	}
+	f.startNode(3)
+	requireNoError(t, f.submitEntry(t.Context(), "c"))
+}
+
+func TestEmptiedCopyOfAnIdleShardIsFilledInBatches(t *testing.T) {
+	f := newFixture(t)
+	f.startNode(1)
+	f.startNode(2)
+	for range 5 {
+		requireNoError(t, f.submitEntry(t.Context(), strings.Repeat("x", maxBatchBytes/2)))
+	}
+	f.waitUntil("the shard is idle", func() bool { return f.readStatus().State.IsReplicated })
+	emptied := f.startNode(2)
+	f.waitUntil("the node has a copy again", func() bool { return f.findCopies(emptied).GetNewestHead() != nil })
+
+	destination, entryCount := openTestStore(t, 0), 0
+	requireNoError(t, f.findCopies(emptied).UpdateStore(t.Context(), destination))
+	for index := uint64(0); index < f.readStatus().State.LastIndex; {
+		entries, err := f.findCopies(destination).ReadEntries(t.Context(), index)
+		requireNoError(t, err)
+		index, entryCount = entries[len(entries)-1].Index, entryCount+len(entries)
+	}
+	if entryCount != 5 {
+		t.Fatalf("the copy of the copy has %d entries, expected 5", entryCount)
+	}
+}
+
+func TestShardIsFencedByACopyThatIsAhead(t *testing.T) {
+	f := newFixture(t)
+	f.startNode(1)
+	f.startNode(2)
+	requireNoError(t, f.submitEntry(t.Context(), "a"))
+	late := openTestStore(t, 3)
+	_, err := late.AppendEntries(t.Context(), &ledgerpb.AppendRequest{ShardId: uint32(testShard), Head: &ledgerpb.Head{Position: 1000}})
+	requireNoError(t, err)
+	late.Serve(f.cluster.Router(3))
+	f.waitUntil("the shard is fenced", func() bool { return f.readStatus().RollbackCause == string(shard.CauseBehindLedger) })
+	f.cluster.ChangeLeader(testShard)
+	if err := f.submitEntry(t.Context(), "b"); !errors.Is(err, shard.ErrNotApplied) || !strings.Contains(err.Error(), "fenced") {
+		t.Fatalf("the error is %v, expected a refusal that names the fence", err)
+	}
+}
+
+func TestShardIsFencedOnlyIfNoVoterHasACopy(t *testing.T) {
+	f := newFixture(t)
+	stores := []Source{f.startNode(1), f.startNode(2), f.startNode(3)}
+	f.waitUntil("the ledger is replicated", func() bool {
+		return f.readStatus().State.IsReplicated && f.findCopies(stores[2]).GetNewestHead() != nil
+	})
+	for emptiedCount, expected := range []shard.RollbackCause{2: "", 3: shard.CauseMissingLedger} {
+		f.cluster.SetAvailable(testShard, false)
+		for index := range emptiedCount {
+			f.startNode(shard.NodeID(index + 1))
+		}
+		f.cluster.SetAvailable(testShard, true)
+		if cause := f.readStatus().RollbackCause; cause != string(expected) {
+			t.Fatalf("with %d empty copies the cause is %q, expected %q", emptiedCount, cause, expected)
+		}
+	}
+}
+
+func TestReplayStopsAtAMissingEntry(t *testing.T) {
+	build := func(previous, index uint64, text string) *ledgerpb.Entry {
+		return &ledgerpb.Entry{PreviousIndex: previous, Index: index, Command: []byte("replay " + text)}
+	}
+	for _, barrier := range []*ledgerpb.Entry{build(6, 7, "after a hole"), {PreviousIndex: 5, Index: 7, FollowsLoss: true}} {
+		service, store := &appendingService{}, shard.NewMemoryStore()
+		Append(store, nil)
+		for range 2 {
+			applyReplay(store, service, []*ledgerpb.Entry{build(0, 1, "kept"), build(1, 5, "lost"), barrier, build(7, 8, "later")})
+		}
+		if !slices.Equal(service.replayed, []string{"lost"}) {
+			t.Errorf("before %v, replayed %q, expected only the lost entry, once", barrier, service.replayed)
+		}
+	}
+}
+
+func TestTicksExpireEntries(t *testing.T) {
+	store := shard.NewMemoryStore()
+	for _, tickCount := range []uint64{1, 5, retentionTicks + 1} {
+		state := readState(store)
+		state.TickCount = tickCount
+		saveRow(store, buildStateKey(), state)
+		Append(store, nil)
+	}
+	applyTick(store, &ledgerpb.Tick{})
+	request, copied := &ledgerpb.AppendRequest{AfterIndex: 1}, openTestStore(t, 1)
+	(&sender{replicator: &replicator{}}).fillRequest(request, store, readState(store))
+	for _, request := range []*ledgerpb.AppendRequest{{Entries: []*ledgerpb.Entry{{Index: 1}}}, request} {
+		_, err := copied.AppendEntries(t.Context(), request)
+		requireNoError(t, err)
+	}
+	response, err := copied.ReadLedger(t.Context(), &ledgerpb.ReadRequest{})
+	if err != nil || len(response.Entries) != 2 || response.Entries[0].Index != 2 {
+		t.Fatalf("the copy has %v and error %v, expected entries 2 and 3", response, err)
+	}
+}
