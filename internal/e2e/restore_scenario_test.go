@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/deviceengine"
@@ -31,6 +32,7 @@ func newRestoreScenario(t *testing.T) *restoreScenario { return newRestoreScenar
 func newRestoreScenarioWithNodes(t *testing.T, nodeCount int) *restoreScenario {
 	options := &localcluster.Options{NodeCount: nodeCount, Configure: func(config *node.Config) {
 		config.Cluster.AccountShards, config.Cluster.GroupShards = 2, 2
+		config.Service.SiblingTimeout.Duration = time.Second
 	}}
 	return &restoreScenario{newScenario(t, options), map[*fixture.Device][]deviceengine.Event{}}
 }
@@ -205,6 +207,10 @@ func (s *restoreScenario) revokeLaptop(sibling *fixture.Device) {
 	s.t.Helper()
 	s.requireSuccess(sibling.Revoke(s.ctx, s.laptop.ID()))
 	s.requireSuccess(sibling.WatchRevocation(s.ctx, s.laptop.ID(), nil))
+	s.waitForKeyPackage()
+}
+
+func (s *restoreScenario) waitForKeyPackage() {
 	s.waitUntil("the user has a new KeyPackage", func() bool {
 		_, err := s.colleague.ClaimKeyPackage(s.ctx, s.user)
 		return err == nil

@@ -374,3 +374,41 @@ func TestRestoreWithRebuiltLedgers(t *testing.T) {
 	s.resumeShards(restore.Options{})
 	s.verifyRevocation(phone)
 }
+
+func TestRestoreWithAnEvictedUser(t *testing.T) {
+	t.Parallel()
+	for _, evictionTime := range []string{"before the backup", "lost", "lost with its rejoin"} {
+		t.Run(evictionTime, func(t *testing.T) {
+			s := newRestoreScenario(t)
+			phone := s.linkDevice("phone")
+			s.createGroups(1)
+			group := s.groups[0]
+			s.stealLaptop()
+			s.requireNoError(phone.Sync(s.ctx))
+			phone.Disconnect()
+			rollBack := s.createBackup()
+			readStatus := s.revokeAsAdministrator(s.laptop)
+			s.waitUntil("the group is sealed", func() bool { return readStatus().Sealed })
+			expected := s.sendMessages(s.colleague, group, "evicting", 2)
+			if evictionTime == "before the backup" {
+				rollBack = s.createBackup()
+			} else {
+				expected = nil
+			}
+			s.updateLeaves(s.colleague, 2)
+			if evictionTime == "lost with its rejoin" {
+				phone.Connect()
+				s.verifyConvergence(group, phone, s.colleague)
+				s.waitForKeyPackage()
+				phone.Disconnect()
+			}
+			rollBack()
+			s.resumeShards(restore.Options{})
+			expected = append(expected, s.sendMessages(s.colleague, group, "later", 2)...)
+			phone.Connect()
+			s.waitForTexts(expected, phone)
+			s.waitForKind(phone, group, deviceengine.EventRestored)
+			s.verifyRevocation(phone)
+		})
+	}
+}

@@ -152,7 +152,10 @@ func (m *Member) BuildMessage(plaintext string) *korvelv1.SendRequest {
 // ProcessRecords follows the handshakes among consecutive records.
 func (m *Member) ProcessRecords(records []*korvelv1.Record) {
 	for _, record := range records {
-		if m.Cursor++; record.Sequence != m.Cursor {
+		m.Cursor++
+		if record.Kind == korvelv1.Record_RESTORE {
+			m.Cursor = record.Sequence
+		} else if record.Sequence != m.Cursor {
 			panic(fmt.Sprintf("record has sequence %d, expected %d", record.Sequence, m.Cursor))
 		}
 		switch record.Kind {
