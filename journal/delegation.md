@@ -42,3 +42,6 @@ generator. The committer's round trips are pure cost for a sibling with few grou
 
 A malformed commit that covers Updates locks their proposers out with *new* leaves. The repair replaced only leaves from before the commit, and each proposer resynced
 in an epoch of its own. It now starts from the tree after such a commit. A proposer waits for it unless the failure could come from a sibling's own Update.
+
+A sibling that had already fallen back to its own commit still resynced, if the log reached it before the account's push: 2 of 70 test runs under load, and 20 of 20 with that
+push withheld. It now takes its leaf's revocation count from the malformed commit's proposals.

@@ -3,7 +3,6 @@ package deviceengine
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"korvel.example/korvel/internal/backoff"
@@ -30,8 +29,14 @@ const (
 // applyMalformedCommit reports a commit that failed with cause, and drops the state.
 func (t *transaction) applyMalformedCommit(record *korvelv1.Record, cause error) {
 	t.addEvent(EventMalformedCommit, record, nil)
+	updatedLeaf := t.findOwnUpdate(record)
+	if updatedLeaf != nil {
+		// The leaf is in the log whatever else is wrong, so a running refresh must not resync.
+		count := readCredential(updatedLeaf.Credential).RevocationCount
+		t.group.updateView(func(view *groupView) { view.acceptedCount = max(view.acceptedCount, count) })
+	}
 	switch {
-	case record.User == t.group.device.User() || t.coversOwnUpdate(record) && !isCommitterDefect(cause):
+	case record.User == t.group.device.User() || updatedLeaf != nil && !isCommitterDefect(cause):
 		// Only siblings derive the keys of the user's leaf, so the other members may have accepted the commit.
 		t.dropState(statusLost, maxSiblingResyncDelay)
 	case isSecretDefect(cause):
@@ -45,11 +50,15 @@ func (t *transaction) applyMalformedCommit(record *korvelv1.Record, cause error)
 	}
 }
 
-func (t *transaction) coversOwnUpdate(record *korvelv1.Record) bool {
-	proposals, _ := parseMessages(record.Proposals) // The service has parsed them.
-	return slices.ContainsFunc(proposals, func(proposal *mls.Message) bool {
-		return proposal.Public != nil && mls.LeafIndex(proposal.Public.Sender.Index) == t.mls.OwnIndex()
-	})
+// findOwnUpdate returns the new own leaf if the commit in record covers an Update of it.
+func (t *transaction) findOwnUpdate(record *korvelv1.Record) *mls.LeafNode {
+	for _, body := range record.Proposals {
+		message, err := parseProposal(body, mls.SenderMember, mls.ProposalUpdate)
+		if err == nil && mls.LeafIndex(message.Public.Sender.Index) == t.mls.OwnIndex() {
+			return message.Public.Proposal.Leaf
+		}
+	}
+	return nil
 }
 
 // malformedWelcomeError is a secret defect in the Welcome of epoch.

@@ -1,6 +1,7 @@
 package deviceengine_test
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"korvel.example/korvel/internal/deviceengine"
@@ -24,9 +25,12 @@ func TestRepairReplacesALeafThatTheMalformedCommitUpdated(t *testing.T) {
 	repairer, laptop := g.members[0], g.members[1]
 	phone := h.linkDevice(laptop, phoneProxy.configureDevice, func(config *deviceengine.Config) { config.Hooks.DelegateRefreshes = true })
 	h.requireDelivery(g.group, repairer, phone)
+	var isAnswered atomic.Bool
 	phoneProxy.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		frame.AccountUpdates = nil // Only the group's log tells the phone that its leaf is refreshed.
 		for _, response := range frame.Responses {
 			if response.GetCommit() != nil { // The phone must not fall back to its own commit.
+				isAnswered.Store(true)
 				<-repaired
 			}
 		}
@@ -35,7 +39,7 @@ func TestRepairReplacesALeafThatTheMalformedCommitUpdated(t *testing.T) {
 
 	func() {
 		defer close(repaired)
-		h.waitUntil("a member is invited", func() bool { return len(invitations) > 0 })
+		h.waitUntil("the invitation has expired", func() bool { return len(invitations) > 0 && isAnswered.Load() })
 		update, err := mls.ParseMessage((<-invitations).Proposals[0].Body)
 		h.requireNoError(err)
 		result := g.createUnusableCommit(g.Config, g.Groups[g.group].Group, mls.CommitOptions{References: []*mls.Message{update}})
