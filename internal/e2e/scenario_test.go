@@ -22,6 +22,7 @@ import (
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/internal/sim/link"
+	"korvel.example/korvel/internal/sim/sibling"
 	"korvel.example/korvel/internal/sim/stolen"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
@@ -35,6 +36,7 @@ var sharedCluster *localcluster.Cluster
 
 func TestMain(m *testing.M) {
 	localcluster.RunNodeIfRequested()
+	sibling.RunIfRequested()
 	var err error
 	if sharedCluster, err = localcluster.Start(context.Background(), localcluster.Options{}); err != nil {
 		log.Fatal(err)
