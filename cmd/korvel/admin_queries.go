@@ -36,7 +36,7 @@ func checkListArguments(limit *uint32) cobra.PositionalArgs {
 
 func (s *adminSession) newUsersCommand() *cobra.Command {
 	request := &korvelv1.FindUsersRequest{}
-	command := s.newSubcommand("users [PREFIX]", "List the users whose names start with PREFIX", checkListArguments(&request.Limit), func(ctx context.Context, arguments []string) error {
+	command := s.newSubcommand("users [PREFIX]", "List the users whose names have a word that starts with PREFIX", checkListArguments(&request.Limit), func(ctx context.Context, arguments []string) error {
 		request.Prefix = strings.Join(arguments, "")
 		response, err := s.client.FindUsers(ctx, request)
 		if err != nil {
@@ -49,7 +49,7 @@ func (s *adminSession) newUsersCommand() *cobra.Command {
 		if len(rows) == int(request.Limit) {
 			fmt.Fprintf(s.errorOutput, "The list stops at --limit %d.\n", request.Limit)
 		} else if len(rows) == 0 {
-			fmt.Fprintln(s.errorOutput, "No user matches. Names are case-sensitive.")
+			fmt.Fprintln(s.errorOutput, "No user matches.")
 		}
 		return s.printResult(response, rows)
 	})
@@ -72,6 +72,9 @@ func (s *adminSession) printAccount(summary *korvelv1.AccountSummary) error {
 	rows := [][]any{{"ID", "NAME", "STATE", "ADDED"}}
 	for _, device := range summary.Devices {
 		rows = append(rows, []any{abbreviateDeviceKey(device.Key), device.Name, formatEnumValue(device.State), formatUnixMilliseconds(device.CreatedUnixMs)})
+	}
+	if summary.Name != summary.User {
+		rows = append(rows, []any{fmt.Sprintf("The account %q belongs to %q.", summary.User, summary.Name)})
 	}
 	if summary.Deactivated {
 		rows = append(rows, []any{fmt.Sprintf("The account is deactivated. Groups that have yet to remove it: %d.", summary.GroupCount)})

@@ -45,6 +45,7 @@ func newProfileSignIn(cluster profile.Profile, user string, prompt io.Writer) fu
 	return signin.BrowserFlow{
 		IssuerURL: cluster.IssuerURL, ClientID: cluster.ClientID,
 		ClientSecret: os.Getenv("KORVEL_CLIENT_SECRET"), RedirectAddress: os.Getenv("KORVEL_REDIRECT_ADDRESS"),
+		RequiredACR: cluster.RequiredACR, ACRClaim: cluster.ACRClaim,
 		OpenURL: func(url string) error {
 			_, err := fmt.Fprintf(prompt, "Open this URL in a browser on this machine to sign in:\n%s\n", url)
 			return err

@@ -63,6 +63,8 @@ func newClusterCreateCommand() *cobra.Command {
 	flags.StringVar(&template.SignIn.IssuerURL, "issuer-url", "", "`URL` of the OIDC provider (required)")
 	flags.StringVar(&template.SignIn.ClientID, "client-id", "", "OIDC client ID (required)")
 	flags.StringVar(&template.SignIn.AdministratorValue, "administrator-group", "", "value of the groups claim that makes a user an administrator")
+	flags.StringSliceVar(&template.SignIn.RequiredACR, "required-acr", nil, "accepted authentication levels, which clients request")
+	flags.StringVar(&template.SignIn.ACRClaim, "acr-claim", "", `claim that holds the level: "acr" (default), or "acrs" for Entra ID`)
 	flags.BoolVar(&template.SignIn.AllowDevelopmentIssuer, "allow-development-issuer", false, "for load tests only: accept tokens of the development issuer, which checks no password")
 	flags.IntVar(&template.Cluster.AccountShards, "account-shards", 0, "number of account shards, which cannot change (default 8)")
 	flags.IntVar(&template.Cluster.GroupShards, "group-shards", 0, "number of group shards, which cannot change (default 16)")

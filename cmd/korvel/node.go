@@ -39,8 +39,15 @@ func newNodeCommand() *cobra.Command {
 }
 
 func printNodeConfig(output io.Writer, config *node.Config) error {
-	if config.SignIn.ClientSecret != "" {
-		config.SignIn.ClientSecret = "REDACTED"
+	redactClientSecret(&config.SignIn)
+	for index := range config.AdditionalSignIn {
+		redactClientSecret(&config.AdditionalSignIn[index])
 	}
 	return toml.NewEncoder(output).Encode(config)
+}
+
+func redactClientSecret(provider *node.SignInConfig) {
+	if provider.ClientSecret != "" {
+		provider.ClientSecret = "REDACTED"
+	}
 }

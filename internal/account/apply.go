@@ -79,11 +79,18 @@ func Apply(store shard.Store, command *accountpb.Command) *Result {
 }
 
 func (t *transaction) applyCommand(command *accountpb.Command) {
-	t.result.Err = t.executeCommand(command)
+	t.result.Err = t.checkSignIn(command)
 	if t.result.Err == nil {
-		t.recordInLedger(command)
-		t.saveRows()
+		t.result.Err = t.executeCommand(command)
 	}
+	if t.result.Err != nil {
+		return
+	}
+	if command.SignIn != nil {
+		t.editAccount(t.caller.User).setBinding(command.SignIn.Binding)
+	}
+	t.recordInLedger(command)
+	t.saveRows()
 }
 
 // ApplyEncoded is Apply for an encoded command.
@@ -133,6 +140,10 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		t.replayEntry(body.Replay)
 	case *accountpb.Command_Restore:
 		t.applyRestoreStep(body.Restore)
+	case *accountpb.Command_ReassignName:
+		t.editAccount(t.caller.User).reassignName(body.ReassignName)
+	case *accountpb.Command_IndexAccounts:
+		t.indexAccounts()
 	case *accountpb.Command_ExpireRows:
 		t.expireRows()
 	default:

@@ -3,6 +3,7 @@ package account
 import (
 	"slices"
 
+	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -17,14 +18,24 @@ func (e *editor) appendAuditEntry(action korvelv1.AuditEntry_Action, deviceKey [
 		ActorDeviceKey: e.caller.GetDeviceKey(), Administrator: e.caller.GetAdministrator(),
 		Cursor: slices.Concat(encodeUint64(uint64(e.unixMs)), encodeUint64(state.AuditCount), computeDigest([]byte(e.user))[:8]),
 	}
-	e.store.Set(tableShardAudit.buildKey(entry.Cursor), encodeRow(entry))
+	e.store.Set(buildAuditKey(GetOrganization(e.Account), entry.Cursor), encodeRow(entry))
 	e.setRow(tableUserAudit, entry.Cursor, entry)
 }
 
+func buildAuditKey(organization string, cursor []byte) []byte {
+	if organization == korvelv1.DefaultOrganization { // It has the entries of format version 1.
+		return tableShardAudit.buildKey(cursor)
+	}
+	return tableOrganizationAudit.buildUserKey(organization, cursor)
+}
+
 // ReadAuditLog returns the matching entries, newest first. A zero limit means no limit.
-func ReadAuditLog(reader shard.Reader, request *korvelv1.ReadAuditLogRequest) (entries []*korvelv1.AuditEntry) {
-	prefix := tableShardAudit.buildKey(nil)
+func ReadAuditLog(reader shard.Reader, query *servicepb.AuditQuery) (entries []*korvelv1.AuditEntry) {
+	request, prefix := query.Request, buildAuditKey(query.Organization, nil)
 	if request.User != "" {
+		if GetOrganization(GetAccount(reader, request.User)) != query.Organization {
+			return nil
+		}
 		prefix = tableUserAudit.buildUserKey(request.User, nil)
 	}
 	end := shard.ComputePrefixEnd(prefix)

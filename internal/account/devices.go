@@ -28,18 +28,18 @@ func excludeKey(keys [][]byte, key []byte) [][]byte {
 
 func checkAccountExists(account *accountpb.Account, user string) error {
 	if account.GetHeadSequence() == 0 {
-		return korvelv1.Errorf(korvelv1.Error_NOT_FOUND, "user %q has no account", user)
+		return NewNoAccountError(user)
 	}
 	return nil
 }
 
-func newDeactivatedError(user string) *korvelv1.Error {
-	return korvelv1.Errorf(korvelv1.Error_ACCOUNT_DEACTIVATED, "the account of user %q is deactivated", user)
+// NewNoAccountError is the refusal for an unknown user, and for one whom the caller may not see.
+func NewNoAccountError(user string) error {
+	return korvelv1.Errorf(korvelv1.Error_NOT_FOUND, "user %q has no account", user)
 }
 
-// GetOrganization returns the organization to which account belongs.
-func GetOrganization(account *accountpb.Account) string {
-	return cmp.Or(account.GetOrganization(), korvelv1.DefaultOrganization)
+func newDeactivatedError(user string) *korvelv1.Error {
+	return korvelv1.Errorf(korvelv1.Error_ACCOUNT_DEACTIVATED, "the account of user %q is deactivated", user)
 }
 
 // GetDeviceState returns what a gateway needs to open a session for caller.
@@ -84,6 +84,9 @@ func AuthorizeCaller(reader shard.Reader, caller *servicepb.Caller) (*accountpb.
 
 func checkCaller(reader shard.Reader, account *accountpb.Account, caller *servicepb.Caller) error {
 	if caller.Administrator != "" {
+		if caller.Organization != "" && caller.Organization != GetOrganization(account) {
+			return NewNoAccountError(caller.User)
+		}
 		return checkAccountExists(account, caller.User)
 	}
 	state := classifyCaller(reader, account, caller)
@@ -129,7 +132,8 @@ func (e *editor) enrolDevice(command *accountpb.Enrol) error {
 	action := korvelv1.AuditEntry_ENROLLED
 	if e.HeadSequence > 0 {
 		action = korvelv1.AuditEntry_RECOVERED
-	} else {
+	}
+	if e.CredentialEpoch == 0 { // Also after a restore that lost the account's creation.
 		e.Organization = command.Organization
 	}
 	e.revokeAllDevices()

@@ -44,7 +44,7 @@ func ReadInnerSnapshot(reader shard.Reader, caller *servicepb.Caller) *InnerSnap
 // An existing account keeps its own, so a missing claim never prevents a recovery.
 func (s *InnerSnapshot) CheckOrganization(organization string) error {
 	switch {
-	case s.account.GetHeadSequence() > 0:
+	case s.account.GetCredentialEpoch() > 0:
 		return nil
 	case organization == "":
 		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "sign_in has a token without the organization claim")

@@ -57,7 +57,7 @@ func (e *editor) checkJoin(join *servicepb.PrepareJoin, inviter *servicepb.Invit
 		code = korvelv1.Error_KEY_PACKAGE_REJECTED
 	}
 	switch {
-	case e.HeadSequence == 0 || e.Deactivated:
+	case e.HeadSequence == 0 || e.Deactivated || e.isHiddenFrom(inviter, join):
 		return korvelv1.Errorf(code, "user %q has no active account", e.user)
 	case join.RevocationCount != e.RevocationCount:
 		return korvelv1.Errorf(code, "the leaf of user %q is stale: its revocation count is %d, expected %d", e.user, join.RevocationCount, e.RevocationCount)

@@ -9,14 +9,15 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// The ledger holds every command that changes an account's devices or inner group, so a restore
+// The ledger holds every command that changes an account's binding, devices or inner group, so a restore
 // reverses no revocation and strands no device (P9). See journal/restore.md.
 
 // selectLedgerCommand returns the part of command that belongs in the ledger, or nil.
 func selectLedgerCommand(command *accountpb.Command) *accountpb.Command {
 	reduced := &accountpb.Command{FormatVersion: command.FormatVersion, UnixMs: command.UnixMs, Caller: command.Caller}
 	switch body := command.Body.(type) {
-	case *accountpb.Command_Enrol, *accountpb.Command_RequestLink, *accountpb.Command_Revoke, *accountpb.Command_Deactivate:
+	case *accountpb.Command_Enrol, *accountpb.Command_RequestLink, *accountpb.Command_Revoke, *accountpb.Command_Deactivate,
+		*accountpb.Command_ReassignName:
 		return command
 	case *accountpb.Command_InnerCommit:
 		// A Welcome is large, and its device reads it within seconds.
@@ -51,6 +52,7 @@ func (t *transaction) recordInLedger(command *accountpb.Command) {
 func (e *editor) appendToLedger(command *accountpb.Command) {
 	outcome := &accountpb.Account{
 		RevocationCount: e.RevocationCount, Deactivated: e.Deactivated, ActiveKeys: e.ActiveKeys, LinkingKeys: e.LinkingKeys,
+		Binding: e.Binding,
 	}
 	replay := &accountpb.Command_Replay{Replay: &accountpb.Replay{User: e.user, Command: command, Outcome: outcome}}
 	ledger.Append(e.store, encodeRow(&accountpb.Command{FormatVersion: FormatVersion, UnixMs: e.unixMs, Body: replay}))
@@ -76,6 +78,7 @@ func (t *transaction) replayEntry(entry *accountpb.Replay) {
 	if e.RevocationCount != entry.Outcome.RevocationCount || !slices.EqualFunc(e.ActiveKeys, entry.Outcome.ActiveKeys, bytes.Equal) {
 		e.revokeUnverifiedDevices()
 	}
+	e.setBinding(entry.Outcome.Binding)
 }
 
 // cancelOtherLinkRequests stands in for the expiry of link requests, which the ledger lacks.

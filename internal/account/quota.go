@@ -94,7 +94,9 @@ func (e *editor) chargeMemberships(count uint64, chargeID []byte, defaults *serv
 		row.RecentChargeIds = append(row.RecentChargeIds[max(0, len(row.RecentChargeIds)+1-maxRecentCharges):], chargeID)
 		e.setRow(tableQuota, nil, row)
 	}
-	e.result.Charge = &servicepb.ChargeResponse{Inviter: &servicepb.Inviter{User: e.user, SlotLimit: memberships.limit / CreationCost}}
+	e.result.Charge = &servicepb.ChargeResponse{Inviter: &servicepb.Inviter{
+		User: e.user, SlotLimit: memberships.limit / CreationCost, Organizations: []string{GetOrganization(e.Account)},
+	}}
 	return nil
 }
 

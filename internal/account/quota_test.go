@@ -71,7 +71,7 @@ func (f *fixture) inviteUser(inviter string, groupIndex int) *Result {
 const testSlotLimit = 3
 
 func buildInviter(user string) *servicepb.Inviter {
-	return &servicepb.Inviter{User: user, SlotLimit: testSlotLimit}
+	return &servicepb.Inviter{User: user, SlotLimit: testSlotLimit, Organizations: []string{korvelv1.DefaultOrganization}}
 }
 
 func TestOneInviterCannotFillAnotherUsersSlots(t *testing.T) {

@@ -77,7 +77,7 @@ func (e *editor) revokeAllDevices() {
 }
 
 func (e *editor) deactivateAccount() error {
-	if err := checkAccountExists(e.Account, e.user); err != nil || e.Deactivated {
+	if err := e.checkCaller(); err != nil || e.Deactivated {
 		return err
 	}
 	e.Deactivated, e.isModified = true, true

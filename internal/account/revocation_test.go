@@ -78,10 +78,10 @@ func TestDeactivationIsPermanent(t *testing.T) {
 	requireEqual(t, "account_deactivated in a grant", BuildLeaseGrant(f.store, &servicepb.LeaseRequest{}).Revoked[0].AccountDeactivated, true)
 	f.requireCode(f.prepareJoins(buildJoin(1, 0, "", 3)), korvelv1.Error_STALE_CREDENTIAL)
 	f.confirmLeases()
-	requireEqual(t, "pending users", len(FindUsers(f.store, &korvelv1.FindUsersRequest{PendingOnly: true})), 1)
+	requireEqual(t, "pending users", len(ListPendingUsers(f.store)), 1)
 	f.applyReports(buildReport(0, korvelv1.Membership_REMOVED, 0, 1))
 	f.requireStatus("phone", "acknowledged=true done=true refreshed=0 evicted=1")
-	requireEqual(t, "pending users", len(FindUsers(f.store, &korvelv1.FindUsersRequest{PendingOnly: true})), 0)
+	requireEqual(t, "pending users", len(ListPendingUsers(f.store)), 0)
 }
 
 func TestExpiredTombstoneIsNotResurrected(t *testing.T) {

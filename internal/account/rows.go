@@ -24,7 +24,15 @@ const (
 	tableLeaseFeed   table = 'F' // lease cursor: RevokedDevice
 	tableLeaseHolder table = 'H' // gateway ID: LeaseHolder
 	tableExpiry      table = 'X' // time, digest: Expiry
-	tableShardAudit  table = 'U' // audit cursor: AuditEntry
+	tableShardAudit  table = 'U' // audit cursor, in the default organization: AuditEntry
+	tableName        table = 'N' // folded name, user: user
+	tableSubject     table = 'J' // subject digest, user: user
+)
+
+// Tables whose keys buildUserKey builds from an organization.
+const (
+	tableOrganizationAudit table = 'O' // audit cursor: AuditEntry
+	tableSearch            table = 'W' // search term, user: user
 )
 
 // Tables whose keys buildUserKey builds.

@@ -94,16 +94,11 @@ func ListStaleLeaves(reader shard.Reader, user string, revocationCount uint64) (
 	return stale
 }
 
-// FindUsers returns the matching users in byte order. A zero limit means no limit.
-func FindUsers(reader shard.Reader, request *korvelv1.FindUsersRequest) (users []string) {
-	source := tableAccount
-	if request.PendingOnly {
-		source = tablePending
-	}
-	prefix := source.buildKey([]byte(request.Prefix))
-	reader.Scan(prefix, shard.ComputePrefixEnd(prefix), func(key, _ []byte) bool {
+// ListPendingUsers returns, in byte order, the users who have a revocation that is not done.
+func ListPendingUsers(reader shard.Reader) (users []string) {
+	reader.Scan(tablePending.buildKey(nil), (tablePending + 1).buildKey(nil), func(key, _ []byte) bool {
 		users = append(users, string(key[1:]))
-		return len(users) != int(request.Limit)
+		return true
 	})
 	return users
 }
@@ -115,8 +110,8 @@ func SummarizeAccount(reader shard.Reader, user string) (*korvelv1.AccountSummar
 		return nil, err
 	}
 	summary := &korvelv1.AccountSummary{
-		User: user, Organization: GetOrganization(account), Deactivated: account.Deactivated,
-		GroupCount: CountAll(account.Leaves), Devices: ListDevices(reader, user),
+		User: user, Name: buildDirectoryEntry(user, account).Binding.Name, Organization: GetOrganization(account),
+		Deactivated: account.Deactivated, GroupCount: CountAll(account.Leaves), Devices: ListDevices(reader, user),
 	}
 	for _, device := range summary.Devices {
 		if device.KeyPackage = nil; device.State != korvelv1.Device_REVOKED {

@@ -26,13 +26,24 @@ const (
 	maxConcurrentShardCalls = 32
 )
 
-// authorizeCaller returns the identity under which the call's administrator acts on user.
-func (s *Server) authorizeCaller(ctx context.Context, user string, request sizedRequest) (*servicepb.Caller, error) {
+// authorizeCaller returns the identity under which the call's administrator acts on the user whom name
+// means. Its User replaces name. An account refuses the administrators of other organizations.
+func (s *Server) authorizeCaller(ctx context.Context, name string, request sizedRequest) (*servicepb.Caller, error) {
 	administrator, err := s.admitCall(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	return &servicepb.Caller{User: user, Administrator: administrator}, convertServiceError(account.CheckUser(user))
+	caller := &servicepb.Caller{Administrator: administrator.User, Organization: administrator.Organization}
+	caller.User, err = s.resolveUser(ctx, caller.Organization, name)
+	return caller, err
+}
+
+func (s *Server) resolveUser(ctx context.Context, organization, name string) (string, error) {
+	if err := account.CheckUser(name); err != nil {
+		return "", convertServiceError(err)
+	}
+	user, err := accountservice.ResolveUser(ctx, s.config.Router, organization, name)
+	return user, convertServiceError(err)
 }
 
 func (s *Server) locateAccount(user string) shard.ID {
@@ -52,7 +63,7 @@ func (s *Server) callAccount(ctx context.Context, user string, request *korvelv1
 	if err != nil {
 		return nil, err
 	}
-	response, err := servicepb.ServeDevice.Call(ctx, s.config.Router, s.locateAccount(user), &servicepb.DeviceRequest{Caller: caller, Request: request})
+	response, err := servicepb.ServeDevice.Call(ctx, s.config.Router, s.locateAccount(caller.User), &servicepb.DeviceRequest{Caller: caller, Request: request})
 	return response, checkResponse(response, err)
 }
 
@@ -74,11 +85,13 @@ func (s *Server) GetRevocation(ctx context.Context, request *korvelv1.GetDeviceR
 
 // GetAccount implements korvelgrpc.AdminServer.
 func (s *Server) GetAccount(ctx context.Context, request *korvelv1.GetAccountRequest) (*korvelv1.AccountSummary, error) {
-	if _, err := s.authorizeCaller(ctx, request.User, request); err != nil {
+	caller, err := s.authorizeCaller(ctx, request.User, request)
+	if err != nil {
 		return nil, err
 	}
+	request.User = caller.User
 	summary, err := accountservice.GetAccount.Call(ctx, s.config.Router, s.locateAccount(request.User), request)
-	if err == nil && summary.User == "" {
+	if err == nil && summary.Organization != caller.Organization {
 		return nil, status.Errorf(codes.NotFound, "user %q has no account", request.User)
 	}
 	return summary, convertServiceError(err)
@@ -90,19 +103,20 @@ func (s *Server) DeactivateAccount(ctx context.Context, request *korvelv1.Deacti
 	if err != nil {
 		return nil, err
 	}
-	if err := checkResponse(accountservice.DeactivateAccount.Call(ctx, s.config.Router, s.locateAccount(request.User), caller)); err != nil {
+	if err := checkResponse(accountservice.DeactivateAccount.Call(ctx, s.config.Router, s.locateAccount(caller.User), caller)); err != nil {
 		return nil, err
 	}
-	return s.GetAccount(ctx, &korvelv1.GetAccountRequest{User: request.User})
+	return s.GetAccount(ctx, &korvelv1.GetAccountRequest{User: caller.User})
 }
 
 // FindUsers implements korvelgrpc.AdminServer.
 func (s *Server) FindUsers(ctx context.Context, request *korvelv1.FindUsersRequest) (*korvelv1.FindUsersResponse, error) {
-	if err := s.checkListRequest(ctx, request, &request.Limit); err != nil {
+	organization, err := s.checkListRequest(ctx, request, &request.Limit)
+	if err != nil {
 		return nil, err
 	}
 	users, err := mergePages(ctx, s.listSlots, s.config.Router.Layout().ListShards(shard.KindAccount), request.Limit, cmp.Compare, func(id shard.ID) ([]string, error) {
-		response, err := accountservice.FindUsers.Call(ctx, s.config.Router, id, request)
+		response, err := accountservice.FindUsers.Call(ctx, s.config.Router, id, &servicepb.UserQuery{Organization: organization, Request: request})
 		return response.GetUsers(), err
 	})
 	return &korvelv1.FindUsersResponse{Users: users}, err
@@ -110,33 +124,36 @@ func (s *Server) FindUsers(ctx context.Context, request *korvelv1.FindUsersReque
 
 // ReadAuditLog implements korvelgrpc.AdminServer.
 func (s *Server) ReadAuditLog(ctx context.Context, request *korvelv1.ReadAuditLogRequest) (*korvelv1.ReadAuditLogResponse, error) {
-	if err := s.checkListRequest(ctx, request, &request.Limit); err != nil {
+	organization, err := s.checkListRequest(ctx, request, &request.Limit)
+	if err != nil {
 		return nil, err
 	}
 	ids := s.config.Router.Layout().ListShards(shard.KindAccount)
 	if request.User != "" {
-		if err := account.CheckUser(request.User); err != nil {
-			return nil, convertServiceError(err)
+		if request.User, err = s.resolveUser(ctx, organization, request.User); err != nil {
+			return nil, err
 		}
 		ids = []shard.ID{s.locateAccount(request.User)}
 	}
 	compareDescending := func(a, b *korvelv1.AuditEntry) int { return bytes.Compare(b.Cursor, a.Cursor) }
 	entries, err := mergePages(ctx, s.listSlots, ids, request.Limit, compareDescending, func(id shard.ID) ([]*korvelv1.AuditEntry, error) {
-		response, err := accountservice.ReadAuditLog.Call(ctx, s.config.Router, id, request)
+		response, err := accountservice.ReadAuditLog.Call(ctx, s.config.Router, id, &servicepb.AuditQuery{Organization: organization, Request: request})
 		return response.GetEntries(), err
 	})
 	return &korvelv1.ReadAuditLogResponse{Entries: entries}, err
 }
 
-// checkListRequest authenticates a call that goes to every shard, and sets its default limit.
-func (s *Server) checkListRequest(ctx context.Context, request sizedRequest, limit *uint32) error {
-	if _, err := s.admitCall(ctx, request); err != nil {
-		return err
+// checkListRequest authenticates a call that goes to every shard, and sets its default limit. It returns
+// the administrator's organization.
+func (s *Server) checkListRequest(ctx context.Context, request sizedRequest, limit *uint32) (string, error) {
+	administrator, err := s.admitCall(ctx, request)
+	if err != nil {
+		return "", err
 	}
 	if *limit = cmp.Or(*limit, defaultPageSize); *limit > MaxPageSize {
-		return status.Errorf(codes.InvalidArgument, "limit is %d, the maximum is %d", *limit, MaxPageSize)
+		return "", status.Errorf(codes.InvalidArgument, "limit is %d, the maximum is %d", *limit, MaxPageSize)
 	}
-	return nil
+	return administrator.Organization, nil
 }
 
 // mergePages returns the first limit elements of the shards' pages. It fails if any shard does,

@@ -32,15 +32,12 @@ var staticFiles embed.FS
 
 // console keeps no session. The page holds the ID token and sends it in a header, so there is no
 // cookie that a cross-site request could use.
-type console struct {
-	server       *Server
-	clientSecret string
-}
+type console struct{ server *Server }
 
 // NewConsole returns the web console, for the root path of an HTTP server. It exposes each Admin
-// method as POST /api/METHOD with JSON bodies. clientSecret is empty for a public OIDC client.
-func NewConsole(server *Server, clientSecret string) http.Handler {
-	c := console{server, clientSecret}
+// method as POST /api/METHOD with JSON bodies.
+func NewConsole(server *Server) http.Handler {
+	c := console{server}
 	files, _ := fs.Sub(staticFiles, "static") // Fails only for an invalid path.
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
@@ -72,6 +69,8 @@ func (c console) adaptMethod(method grpc.MethodDesc) jsonHandler {
 // signInExchange is the body of the two sign-in calls and their replies.
 type signInExchange struct {
 	Authorization signin.Authorization `json:"authorization"`
+	// Organization selects the provider in a request. The default is the first provider.
+	Organization string `json:"organization,omitempty"`
 	// URL is the console's address in a request, and the provider's in a reply.
 	URL     string `json:"url,omitempty"`
 	IDToken string `json:"idToken,omitempty"`
@@ -84,7 +83,7 @@ func (c console) beginSignIn(_ context.Context, body []byte) ([]byte, error) {
 		return nil, wrapDecodingError(err)
 	}
 	authorization := signin.NewAuthorization(request.URL, rand.Text())
-	providerURL, err := c.server.config.SignIn.BuildAuthorizationURL(authorization)
+	providerURL, err := c.server.config.SignIn.SelectByOrganization(request.Organization).BuildAuthorizationURL(authorization)
 	if err != nil {
 		return nil, convertSignInError(err)
 	}
@@ -100,8 +99,8 @@ func (c console) finishSignIn(ctx context.Context, body []byte) ([]byte, error) 
 	if err != nil {
 		return nil, wrapDecodingError(err)
 	}
-	verifier := c.server.config.SignIn
-	token, err := verifier.RedeemCode(ctx, request.Authorization, c.clientSecret, redirect.Query())
+	verifier := c.server.config.SignIn.SelectByOrganization(request.Organization)
+	token, err := verifier.RedeemCode(ctx, request.Authorization, redirect.Query())
 	if err != nil {
 		return nil, convertSignInError(err)
 	}

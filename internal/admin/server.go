@@ -23,7 +23,7 @@ import (
 // Config holds what a Server needs from its node.
 type Config struct {
 	Router           shard.Router
-	SignIn           *signin.Verifier
+	SignIn           signin.Providers
 	GetClusterStatus func(context.Context) cluster.Status
 	Metrics          prometheus.Gatherers
 }
@@ -53,21 +53,21 @@ func AttachToken(ctx context.Context, idToken string) context.Context {
 
 type sizedRequest interface{ SizeVT() int }
 
-// admitCall returns the name of the administrator whose token the call carries, or a gRPC status
+// admitCall returns the administrator whose token the call carries, or a gRPC status
 // error.
-func (s *Server) admitCall(ctx context.Context, request sizedRequest) (string, error) {
+func (s *Server) admitCall(ctx context.Context, request sizedRequest) (*signin.Identity, error) {
 	if size := request.SizeVT(); size > maxRequestBytes {
-		return "", status.Errorf(codes.InvalidArgument, "request has %d bytes, the limit is %d", size, maxRequestBytes)
+		return nil, status.Errorf(codes.InvalidArgument, "request has %d bytes, the limit is %d", size, maxRequestBytes)
 	}
 	values := metadata.ValueFromIncomingContext(ctx, "authorization")
 	if len(values) != 1 || !strings.HasPrefix(values[0], "Bearer ") {
-		return "", status.Error(codes.Unauthenticated, "metadata authorization must hold one Bearer token")
+		return nil, status.Error(codes.Unauthenticated, "metadata authorization must hold one Bearer token")
 	}
 	identity, err := s.config.SignIn.VerifyAdministrator(ctx, strings.TrimPrefix(values[0], "Bearer "))
 	if err != nil {
-		return "", convertSignInError(err)
+		return nil, convertSignInError(err)
 	}
-	return identity.User, nil
+	return identity, nil
 }
 
 func convertSignInError(err error) error {

@@ -93,7 +93,10 @@ func (d Directory) Create(hosts []Host, template node.Config) (err error) {
 		}
 	}()
 	signIn := template.SignIn
-	client := profile.Profile{CAFile: pki.TrustFile, IssuerURL: signIn.IssuerURL, ClientID: signIn.ClientID, IsDevelopment: signIn.AllowDevelopmentIssuer}
+	client := profile.Profile{
+		CAFile: pki.TrustFile, IssuerURL: signIn.IssuerURL, ClientID: signIn.ClientID,
+		RequiredACR: signIn.RequiredACR, ACRClaim: signIn.ACRClaim, IsDevelopment: signIn.AllowDevelopmentIssuer,
+	}
 	for index, host := range hosts {
 		address := host.formatAddress(host.Name, 0)
 		if slices.Contains(client.Addresses, address) {

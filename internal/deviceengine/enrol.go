@@ -1,6 +1,7 @@
 package deviceengine
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -50,7 +51,7 @@ func connectUnenrolled(ctx context.Context, config Config) (*Device, error) {
 		return nil, err
 	} else if len(stored.GetInnerGroup()) > 0 {
 		return nil, fmt.Errorf("%w: the store holds a device of user %q", ErrAlreadyEnrolled, stored.User)
-	} else if stored.GetUser() != config.User {
+	} else if stored.GetUser() != config.User && stored.GetRequestedUser() != config.User {
 		stored = &storepb.Account{FormatVersion: storeFormatVersion, User: config.User, DeviceKeySeed: generateRandomBytes(ed25519.SeedSize)}
 	}
 	stored.DeviceName = config.Name
@@ -85,12 +86,35 @@ func generateRandomBytes(count int) []byte {
 // signs in again if the account's revocation count is not the known one.
 func (d *Device) callWithSignIn(ctx context.Context, action korvelv1.SignIn_Action, subject ID, build func(*korvelv1.SignIn) *korvelv1.Request) (response *korvelv1.Response, err error) {
 	err = d.useSignIn(ctx, action, subject, func(signIn *korvelv1.SignIn) (err error) {
-		if err = d.writer.Flush(ctx); err == nil {
-			response, err = d.account.call(ctx, build(signIn))
+		for isSwitched := false; ; isSwitched = true {
+			if err = d.writer.Flush(ctx); err == nil {
+				response, err = d.account.call(ctx, build(signIn))
+			}
+			refusal, _ := errors.AsType[*korvelv1.Error](err)
+			if refusal.GetCode() != korvelv1.Error_PERMISSION_DENIED || refusal.User == "" || isSwitched {
+				return err
+			} else if err := d.switchUser(ctx, refusal.User); err != nil {
+				return err
+			}
 		}
-		return err
 	})
 	return response, err
+}
+
+// switchUser reconnects an unenrolled device with the ID of the account that Config.User means.
+func (d *Device) switchUser(ctx context.Context, user string) error {
+	d.Disconnect()
+	err := d.account.update(func() error {
+		stored := d.account.stored
+		stored.RequestedUser = cmp.Or(stored.RequestedUser, stored.User)
+		stored.User, d.config.User = user, user
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	d.Connect()
+	return d.waitForService(ctx)
 }
 
 func (d *Device) useSignIn(ctx context.Context, action korvelv1.SignIn_Action, subject ID, use func(*korvelv1.SignIn) error) (err error) {

@@ -1,6 +1,7 @@
 package deviceengine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -47,6 +48,9 @@ func (d *Device) claimKeyPackage(ctx context.Context, user string, minCredential
 	}
 	// The commit that adds the KeyPackage verifies its signatures.
 	owner := readCredential(parsed.Leaf.Credential)
+	if minCredentialEpoch == 0 {
+		user = cmp.Or(response.GetKeyPackage().GetUser(), user)
+	}
 	if owner.User != user {
 		return nil, fmt.Errorf("%w: KeyPackage is of user %q, expected %q", errInvalidResponse, owner.User, user)
 	}

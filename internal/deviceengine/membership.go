@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"korvel.example/korvel/internal/username"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -74,7 +75,7 @@ func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Positio
 		request := &korvelv1.CancelRejoinRequest{User: missing.user}
 		switch _, err = g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_CancelRejoin{CancelRejoin: request}}); {
 		case hasCode(err, korvelv1.Error_NOT_FOUND):
-			err = missing
+			err = d.correctSpelling(missing, plan.remove)
 		case hasCode(err, korvelv1.Error_WRONG_EPOCH):
 			err = g.sync(ctx)
 		case err == nil:
@@ -84,6 +85,21 @@ func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Positio
 			return Position{}, err
 		}
 	}
+}
+
+// correctSpelling replaces missing.user in users by the one member whose ID differs from it only in case
+// or Unicode form. It returns missing if there is none.
+func (d *Device) correctSpelling(missing *missingLeafError, users []string) error {
+	members, err := d.ListMembers(missing.group)
+	if err != nil {
+		return err
+	}
+	members = slices.DeleteFunc(members, func(member string) bool { return !username.AreEqual(member, missing.user) })
+	if len(members) != 1 || slices.Contains(users, members[0]) {
+		return missing
+	}
+	users[slices.Index(users, missing.user)] = members[0]
+	return nil
 }
 
 // AddMembers claims a KeyPackage of each user and adds them all in one commit.
@@ -132,7 +148,7 @@ func (d *Device) claimAndCommit(ctx context.Context, id GroupID, users []string,
 	for {
 		position, err := d.Commit(ctx, id, change)
 		refusal, _ := errors.AsType[*korvelv1.Error](err)
-		index := slices.Index(users, refusal.GetUser())
+		index := slices.IndexFunc(change.Add, func(claimed *KeyPackage) bool { return claimed.User == refusal.GetUser() })
 		if !errors.Is(err, ErrKeyPackageRejected) || index < 0 || claimCounts[index] == maxClaimsPerUser {
 			return position, err
 		} else if err := claim(ctx, index); err != nil {

@@ -32,8 +32,8 @@ type forwardedCall struct {
 	span    *tracing.Span
 	encoded []byte
 	finish  func(responseBytes int)
-	// meteredBytes is what the request adds to its session's byteMeter if it is served.
-	meteredBytes int
+	// storedBytes is what the request adds to its session's byteMeter if it is served.
+	storedBytes int
 	// isServed means that the shard replied with something other than an error.
 	isServed bool
 }
@@ -74,7 +74,7 @@ func (s *clientSession) forwardRequest(r request, finish func(responseBytes int)
 		return refusal
 	}
 	if r.kind.isStored && flowKind != flowcontrol.Revocation {
-		call.meteredBytes = len(r.encoded)
+		call.storedBytes = len(r.encoded)
 	}
 	// Copying the request releases its frame. The caller is appended once it is authenticated.
 	call.encoded = wirefield.AppendMessage(make([]byte, 0, len(r.encoded)+len(s.User)+64), fieldDeviceRequest, r.encoded, nil)
@@ -138,14 +138,18 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 	s := c.session
 	if refusal == nil && !s.IsActive() && !c.kind.allowsInactive {
 		refusal = errDeviceInactive
-	} else if refusal == nil && c.meteredBytes > 0 {
+	} else if refusal == nil && c.storedBytes > 0 {
 		refusal = s.getMeter().checkQuota()
 	}
 	if refusal != nil {
 		c.fail(refusal)
 		return
 	}
-	payload := wirefield.AppendMessage(c.encoded, fieldCaller, wirefield.EncodeMessage(s.BuildCaller()), nil)
+	caller := s.BuildCaller()
+	if c.kind.destination == destinationClaimedAccount {
+		caller.Organization = s.GetOrganization()
+	}
+	payload := wirefield.AppendMessage(c.encoded, fieldCaller, wirefield.EncodeMessage(caller), nil)
 	c.encoded = nil
 	// The gateway's context keeps the ticket until the shard answers, even if the client disconnects.
 	g := s.connection.gateway
@@ -175,8 +179,8 @@ func (c *forwardedCall) receiveReply(response []byte, err error) {
 
 func (c *forwardedCall) handleReply(response []byte, err error) {
 	c.isServed = err == nil && !findEncodedField(response, fieldResponseError).isBytes
-	if c.isServed && c.meteredBytes > 0 {
-		c.session.getMeter().addBytes(c.session.connection.gateway, c.meteredBytes)
+	if c.isServed && c.storedBytes > 0 {
+		c.session.getMeter().addBytes(c.session.connection.gateway, c.storedBytes)
 	}
 	if c.kind.hasPriority {
 		c.session.observeResponse(response)

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/gateway"
 	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/shard"
@@ -44,6 +45,9 @@ type Config struct {
 	Storage StorageConfig  `toml:"storage,omitempty"`
 	Tracing TracingConfig  `toml:"tracing,omitempty"`
 	Cluster ClusterConfig  `toml:"cluster"`
+
+	AdditionalSignIn []SignInConfig   `toml:"additional_sign_in,omitempty"`
+	Partners         account.Partners `toml:"partners,omitempty"`
 }
 
 // GetLedgerDirectory returns LedgerDirectory or its default, which is beside the data directory.
@@ -74,6 +78,8 @@ type SignInConfig struct {
 	Organization           string   `toml:"organization,omitempty"`
 	OrganizationClaim      string   `toml:"organization_claim,omitempty"`
 	RequiredACR            []string `toml:"required_acr,omitempty"`
+	ACRClaim               string   `toml:"acr_claim,omitempty"`
+	BindingVersion         int      `toml:"binding_version,omitempty"`
 	MaxAge                 Duration `toml:"max_age,omitempty"`
 	AdministratorClaim     string   `toml:"administrator_claim,omitempty"`
 	AdministratorValue     string   `toml:"administrator_value,omitempty"`

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"korvel.example/korvel/internal/signin"
 )
 
 // Validate reports every missing or malformed key. The cluster checks the rest when it starts.
@@ -57,7 +55,7 @@ func (c *Config) Validate() error {
 	if len(problems) > 0 {
 		return errors.Join(problems...)
 	}
-	if _, err := signin.NewVerifier(c.SignIn.buildVerifierConfig()); err != nil {
+	if _, err := c.buildProviders(); err != nil {
 		return fmt.Errorf("sign_in: %w", err)
 	}
 	return nil

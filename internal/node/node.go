@@ -47,7 +47,7 @@ type node struct {
 	config         *Config
 	logger         *slog.Logger
 	secrets        secretStore
-	signIn         *signin.Verifier
+	signIn         signin.Providers
 	accountMetrics *accountservice.Metrics
 	webhook        *wake.Webhook
 	member         *cluster.Node
@@ -69,7 +69,7 @@ func Run(ctx context.Context, config *Config) (err error) {
 	if err := n.secrets.reload(config); err != nil {
 		return err
 	}
-	if n.signIn, err = signin.NewVerifier(config.SignIn.buildVerifierConfig()); err != nil {
+	if n.signIn, err = config.buildProviders(); err != nil {
 		return err
 	}
 	stopTracing, err := n.startTracing()
@@ -149,10 +149,19 @@ func (n *node) reloadSecrets() {
 	n.logger.Info("secrets reloaded")
 }
 
+func (c *Config) buildProviders() (signin.Providers, error) {
+	var additional []signin.Config
+	for _, provider := range c.AdditionalSignIn {
+		additional = append(additional, provider.buildVerifierConfig())
+	}
+	return signin.NewProviders(c.SignIn.buildVerifierConfig(), additional...)
+}
+
 func (c SignInConfig) buildVerifierConfig() signin.Config {
 	return signin.Config{
 		IssuerURL: c.IssuerURL, ClientID: c.ClientID, UserClaim: c.UserClaim, RequiredACR: c.RequiredACR, MaxAge: c.MaxAge.Duration,
 		Organization: c.Organization, OrganizationClaim: c.OrganizationClaim,
+		ClientSecret: c.ClientSecret, ACRClaim: c.ACRClaim, BindingVersion: uint64(c.BindingVersion),
 		AdministratorClaim: c.AdministratorClaim, AdministratorValue: c.AdministratorValue, AllowDevelopmentIssuer: c.AllowDevelopmentIssuer,
 	}
 }
@@ -195,7 +204,7 @@ func (c *Config) BuildClusterConfig() cluster.Config {
 func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 	publisher, policy := &push.Publisher{}, n.config.Service
 	accounts := accountservice.Config{
-		Issuer: &n.secrets, KeySet: &n.secrets, SignIn: n.signIn, DefaultQuota: n.config.buildDefaultQuota(),
+		Issuer: &n.secrets, KeySet: &n.secrets, SignIn: n.signIn, DefaultQuota: n.config.buildDefaultQuota(), Partners: n.config.Partners,
 		PublishUpdate: publisher.PublishAccountUpdate, IsOnline: publisher.IsOnline,
 		GetPresence: publisher.GetPresence, SiblingTimeout: policy.SiblingTimeout.Duration,
 		EvictionDelay: policy.EvictionDelay.Duration, Metrics: n.accountMetrics, Logger: n.logger,
@@ -244,7 +253,7 @@ func (n *node) startServers(listener net.Listener) error {
 	korvelgrpc.RegisterAdminServer(n.server.GRPC, adminServer)
 	reflection.Register(n.server.GRPC)
 	go n.server.Serve()
-	console := admin.NewConsole(adminServer, n.config.SignIn.ClientSecret)
+	console := admin.NewConsole(adminServer)
 	return errors.Join(
 		n.startHTTPServer("listen.web", &http.Server{Addr: n.config.Listen.Web, Handler: console, TLSConfig: n.secrets.newClientTLSConfig()}),
 		n.startHTTPServer("listen.operations", &http.Server{Addr: n.config.Listen.Operations, Handler: n.buildOperationsHandler()}),

@@ -31,6 +31,9 @@ type Profile struct {
 	CAFile    string `json:"ca_file,omitempty"`
 	IssuerURL string `json:"issuer_url"`
 	ClientID  string `json:"client_id"`
+	// RequiredACR and ACRClaim repeat the nodes' settings.
+	RequiredACR []string `json:"required_acr,omitempty"`
+	ACRClaim    string   `json:"acr_claim,omitempty"`
 	// IsDevelopment means that the issuer is a signin.DevelopmentIssuer, which needs no browser.
 	IsDevelopment bool `json:"development,omitempty"`
 }

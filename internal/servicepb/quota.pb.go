@@ -220,7 +220,9 @@ type Inviter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	// The number of one invitee's attributed group slots that user may fill.
-	SlotLimit     uint64 `protobuf:"varint,2,opt,name=slot_limit,json=slotLimit,proto3" json:"slot_limit,omitempty"`
+	SlotLimit uint64 `protobuf:"varint,2,opt,name=slot_limit,json=slotLimit,proto3" json:"slot_limit,omitempty"`
+	// The organizations whose users user may add. The first is its own.
+	Organizations []string `protobuf:"bytes,3,rep,name=organizations,proto3" json:"organizations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +269,13 @@ func (x *Inviter) GetSlotLimit() uint64 {
 		return x.SlotLimit
 	}
 	return 0
+}
+
+func (x *Inviter) GetOrganizations() []string {
+	if x != nil {
+		return x.Organizations
+	}
+	return nil
 }
 
 // SetQuotaRequest leaves an absent limit unchanged.
@@ -409,11 +418,12 @@ const file_internal_servicepb_quota_proto_rawDesc = "" +
 	"\x0eChargeResponse\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\x12,\n" +
 	"\x12charged_byte_count\x18\x02 \x01(\x04R\x10chargedByteCount\x121\n" +
-	"\ainviter\x18\x03 \x01(\v2\x17.korvel.service.InviterR\ainviter\"<\n" +
+	"\ainviter\x18\x03 \x01(\v2\x17.korvel.service.InviterR\ainviter\"b\n" +
 	"\aInviter\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
-	"slot_limit\x18\x02 \x01(\x04R\tslotLimit\"\xad\x01\n" +
+	"slot_limit\x18\x02 \x01(\x04R\tslotLimit\x12$\n" +
+	"\rorganizations\x18\x03 \x03(\tR\rorganizations\"\xad\x01\n" +
 	"\x0fSetQuotaRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12'\n" +
 	"\rbytes_per_day\x18\x02 \x01(\x04H\x00R\vbytesPerDay\x88\x01\x01\x123\n" +

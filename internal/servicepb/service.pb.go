@@ -83,6 +83,8 @@ type Caller struct {
 	RevocationCount uint64 `protobuf:"varint,3,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	// Set instead of device_key when an administrator acts on user.
 	Administrator string `protobuf:"bytes,4,opt,name=administrator,proto3" json:"administrator,omitempty"`
+	// That of the administrator, or of a user who claims a KeyPackage. Empty for the service itself.
+	Organization  string `protobuf:"bytes,10,opt,name=organization,proto3" json:"organization,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +143,13 @@ func (x *Caller) GetRevocationCount() uint64 {
 func (x *Caller) GetAdministrator() string {
 	if x != nil {
 		return x.Administrator
+	}
+	return ""
+}
+
+func (x *Caller) GetOrganization() string {
+	if x != nil {
+		return x.Organization
 	}
 	return ""
 }
@@ -1558,13 +1567,15 @@ var File_internal_servicepb_service_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\n" +
-	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1einternal/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\x8c\x01\n" +
+	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1einternal/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xb0\x01\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12)\n" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12$\n" +
-	"\radministrator\x18\x04 \x01(\tR\radministrator\"m\n" +
+	"\radministrator\x18\x04 \x01(\tR\radministrator\x12\"\n" +
+	"\forganization\x18\n" +
+	" \x01(\tR\forganization\"m\n" +
 	"\rDeviceRequest\x12.\n" +
 	"\x06caller\x18\x01 \x01(\v2\x16.korvel.service.CallerR\x06caller\x12,\n" +
 	"\arequest\x18\x02 \x01(\v2\x12.korvel.v1.RequestR\arequest\"s\n" +

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -52,13 +54,26 @@ func (v *Verifier) BuildAuthorizationURL(authorization Authorization) (string, e
 	if err != nil {
 		return "", err
 	}
-	return config.AuthCodeURL(authorization.State, oidc.Nonce(authorization.Nonce), oauth2.S256ChallengeOption(authorization.CodeVerifier),
-		oauth2.SetAuthURLParam("max_age", "0"), oauth2.SetAuthURLParam("prompt", "login")), nil
+	return config.AuthCodeURL(authorization.State, append(v.buildStepUpOptions(),
+		oidc.Nonce(authorization.Nonce), oauth2.S256ChallengeOption(authorization.CodeVerifier),
+		oauth2.SetAuthURLParam("max_age", "0"), oauth2.SetAuthURLParam("prompt", "login"))...), nil
 }
 
-// RedeemCode exchanges the query of the provider's redirect for an ID token, which it does not
-// verify. clientSecret is empty for a public client.
-func (v *Verifier) RedeemCode(ctx context.Context, authorization Authorization, clientSecret string, query url.Values) (string, error) {
+// buildStepUpOptions requests Config.RequiredACR. Otherwise a provider stops at its lowest level.
+func (v *Verifier) buildStepUpOptions() []oauth2.AuthCodeOption {
+	if len(v.config.RequiredACR) == 0 {
+		return nil
+	} else if v.config.ACRClaim == standardACRClaim {
+		return []oauth2.AuthCodeOption{oauth2.SetAuthURLParam("acr_values", strings.Join(v.config.RequiredACR, " "))}
+	}
+	type object = map[string]any
+	request := object{"id_token": object{v.config.ACRClaim: object{"essential": true, "value": v.config.RequiredACR[0]}}}
+	encoded, _ := json.Marshal(request) // It holds only strings and a bool.
+	return []oauth2.AuthCodeOption{oauth2.SetAuthURLParam("claims", string(encoded))}
+}
+
+// RedeemCode exchanges the query of the provider's redirect for an ID token, which it does not verify.
+func (v *Verifier) RedeemCode(ctx context.Context, authorization Authorization, query url.Values) (string, error) {
 	if authorization.State == "" || query.Get("state") != authorization.State {
 		return "", errStateMismatch
 	}
@@ -69,7 +84,7 @@ func (v *Verifier) RedeemCode(ctx context.Context, authorization Authorization, 
 	if err != nil {
 		return "", err
 	}
-	if config.ClientSecret = clientSecret; clientSecret == "" {
+	if config.ClientSecret = v.config.ClientSecret; config.ClientSecret == "" {
 		config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
 	}
 	return extractIDToken(config.Exchange(oidc.ClientContext(ctx, v.tokenClient), query.Get("code"), oauth2.VerifierOption(authorization.CodeVerifier)))
@@ -91,6 +106,9 @@ type BrowserFlow struct {
 	IssuerURL    string
 	ClientID     string
 	ClientSecret string
+	// RequiredACR and ACRClaim are as in Config.
+	RequiredACR []string
+	ACRClaim    string
 	// RedirectAddress is the listen address for the redirect to /callback. The default,
 	// 127.0.0.1:0, needs a provider that accepts any loopback port.
 	RedirectAddress string
@@ -100,7 +118,9 @@ type BrowserFlow struct {
 
 // FetchToken returns an ID token with the given nonce once the user has signed in.
 func (f BrowserFlow) FetchToken(ctx context.Context, nonce string) (string, error) {
-	verifier, err := NewVerifier(Config{IssuerURL: f.IssuerURL, ClientID: f.ClientID})
+	verifier, err := NewVerifier(Config{
+		IssuerURL: f.IssuerURL, ClientID: f.ClientID, ClientSecret: f.ClientSecret, RequiredACR: f.RequiredACR, ACRClaim: f.ACRClaim,
+	})
 	if err != nil {
 		return "", err
 	}
@@ -123,7 +143,7 @@ func (f BrowserFlow) FetchToken(ctx context.Context, nonce string) (string, erro
 	}
 	select {
 	case query := <-queries:
-		return verifier.RedeemCode(ctx, authorization, f.ClientSecret, query)
+		return verifier.RedeemCode(ctx, authorization, query)
 	case <-ctx.Done():
 		return "", fmt.Errorf("wait for the sign-in redirect: %w", ctx.Err())
 	}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"html/template"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -96,14 +97,21 @@ func (i *DevelopmentIssuer) IssueToken(user, nonce string) (string, error) {
 
 // IssueOrganizationToken is IssueToken with DevelopmentOrganizationClaim, unless organization is empty.
 func (i *DevelopmentIssuer) IssueOrganizationToken(organization, user, nonce string) (string, error) {
+	claims := map[string]any{}
+	if organization != "" {
+		claims[DevelopmentOrganizationClaim] = organization
+	}
+	return i.IssueTokenWithClaims(user, nonce, claims)
+}
+
+// IssueTokenWithClaims is IssueToken with further claims.
+func (i *DevelopmentIssuer) IssueTokenWithClaims(user, nonce string, furtherClaims map[string]any) (string, error) {
 	now := time.Now()
 	claims := map[string]any{
 		"iss": i.url, "aud": DevelopmentClientID, "sub": user, "nonce": nonce, developmentClaim: true,
 		"iat": now.Unix(), "auth_time": now.Unix(), "exp": now.Add(developmentTokenLifetime).Unix(),
 	}
-	if organization != "" {
-		claims[DevelopmentOrganizationClaim] = organization
-	}
+	maps.Copy(claims, furtherClaims)
 	if user == DevelopmentAdministrator {
 		claims["groups"] = []string{DevelopmentAdministratorGroup}
 	}

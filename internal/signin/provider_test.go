@@ -21,7 +21,8 @@ type zitadelProvider struct {
 	*storage.Storage
 	server *httptest.Server
 	// keySource is another storage, of which only the generated key is used.
-	keySource atomic.Pointer[storage.Storage]
+	keySource        atomic.Pointer[storage.Storage]
+	usesSecondFactor atomic.Bool
 }
 
 func startZitadelProvider(t *testing.T) *zitadelProvider {
@@ -52,9 +53,9 @@ func (p *zitadelProvider) KeySet(ctx context.Context) ([]op.Key, error) {
 }
 
 // fetchToken runs the browser flow and submits the provider's password form.
-func (p *zitadelProvider) fetchToken(t *testing.T, clientID string) string {
+func (p *zitadelProvider) fetchToken(t *testing.T, clientID string, levels ...string) string {
 	t.Helper()
-	flow := BrowserFlow{IssuerURL: p.server.URL, ClientID: clientID, OpenURL: func(authorizationURL string) error {
+	flow := BrowserFlow{IssuerURL: p.server.URL, ClientID: clientID, RequiredACR: levels, OpenURL: func(authorizationURL string) error {
 		if parsed, _ := url.Parse(authorizationURL); parsed.Query().Get("max_age") != "0" {
 			return errors.New("authorization request lacks max_age=0")
 		}

@@ -23,9 +23,10 @@ const (
 	// MaxTokenBytes bounds an encoded ID token.
 	MaxTokenBytes = 16 << 10
 
-	defaultMaxAge   = 5 * time.Minute
-	maxClockSkew    = time.Minute
-	providerTimeout = 4 * time.Second
+	standardACRClaim = "acr"
+	defaultMaxAge    = 5 * time.Minute
+	maxClockSkew     = time.Minute
+	providerTimeout  = 4 * time.Second
 )
 
 // Every error of a Verifier wraps one of these.
@@ -39,13 +40,18 @@ var (
 type Config struct {
 	IssuerURL string
 	ClientID  string
+	// ClientSecret is empty for a public client. Only RedeemCode uses it.
+	ClientSecret string
 	// UserClaim is the claim that holds the user name. The default is "sub".
 	UserClaim string
 	// OrganizationClaim is the claim that holds the user's organization, and Organization is that of a
 	// token without the claim. If both are empty, all users belong to korvelv1.DefaultOrganization.
 	OrganizationClaim, Organization string
-	// RequiredACR lists the accepted values of the acr claim. Empty accepts any.
+	// RequiredACR lists the accepted values of ACRClaim, whose default is "acr". Empty accepts any.
 	RequiredACR []string
+	ACRClaim    string
+	// BindingVersion is that of the identities. The default is 1.
+	BindingVersion uint64
 	// MaxAge bounds the age of auth_time in VerifyToken. The default is 5 minutes.
 	MaxAge time.Duration
 	// A user is an administrator if AdministratorClaim (default "groups") is or contains
@@ -60,8 +66,12 @@ type Config struct {
 
 // Identity is the verified content of an ID token.
 type Identity struct {
-	User  string
-	Nonce string
+	// IssuerURL and Subject identify the user. User is the user's present name.
+	IssuerURL, Subject, User string
+	Nonce                    string
+	BindingVersion           uint64
+	// IsFromFirstProvider refers to the order of Providers.
+	IsFromFirstProvider bool
 	// Organization is empty if neither the token nor Config.Organization names one.
 	Organization string
 }
@@ -70,6 +80,7 @@ type Identity struct {
 // concurrent use.
 type Verifier struct {
 	config    Config
+	isFirst   bool
 	discovery singleflight.Group
 	provider  atomic.Pointer[provider]
 	// Separate limits keep the redemption of codes from delaying the download of keys.
@@ -85,6 +96,7 @@ func NewVerifier(config Config) (*Verifier, error) {
 		return nil, errors.New("OIDC client ID is empty")
 	}
 	config.UserClaim = cmp.Or(config.UserClaim, "sub")
+	config.ACRClaim, config.BindingVersion = cmp.Or(config.ACRClaim, standardACRClaim), cmp.Or(config.BindingVersion, 1)
 	if config.OrganizationClaim == "" {
 		config.Organization = cmp.Or(config.Organization, korvelv1.DefaultOrganization)
 	}
@@ -136,11 +148,25 @@ func (v *Verifier) VerifyAdministrator(ctx context.Context, rawToken string) (*I
 	if expected == "" {
 		return nil, fmt.Errorf("%w: the node has no administrator claim value configured", ErrNotAdministrator)
 	}
-	values, _ := claims[name].([]any)
-	if claims[name] != expected && !slices.Contains(values, any(expected)) {
-		return nil, fmt.Errorf("%w: claim %s of user %q does not contain %q", ErrNotAdministrator, name, identity.User, expected)
+	externalClaims, _ := claims["_claim_names"].(map[string]any)
+	switch {
+	case externalClaims[name] != nil:
+		err = fmt.Errorf("the provider omitted claim %s of user %q because it has too many values: use a role as administrator_claim",
+			name, identity.User)
+	case !containsValue(claims[name], expected):
+		err = fmt.Errorf("claim %s of user %q does not contain %q", name, identity.User, expected)
+	case identity.Organization == "" || len(identity.Organization) > korvelv1.MaxNameBytes:
+		err = fmt.Errorf("claim %s of user %q names no organization", v.config.OrganizationClaim, identity.User)
+	default:
+		return identity, nil
 	}
-	return identity, nil
+	return nil, fmt.Errorf("%w: %w", ErrNotAdministrator, err)
+}
+
+// containsValue reports whether claim is one of expected, or is an array that contains one.
+func containsValue(claim any, expected ...string) bool {
+	values, _ := claim.([]any)
+	return slices.ContainsFunc(expected, func(value string) bool { return claim == value || slices.Contains(values, any(value)) })
 }
 
 func (v *Verifier) verifyClaims(ctx context.Context, rawToken string) (*Identity, map[string]any, error) {
@@ -160,20 +186,26 @@ func (v *Verifier) verifyClaims(ctx context.Context, rawToken string) (*Identity
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidToken, err)
 	}
 	user, _ := claims[v.config.UserClaim].(string)
-	acr, _ := claims["acr"].(string)
+	acr := claims[v.config.ACRClaim]
 	switch {
 	case claims[developmentClaim] != nil && !v.config.AllowDevelopmentIssuer:
 		err = errors.New("the node does not trust the development issuer")
 	case claims["azp"] != nil && claims["azp"] != v.config.ClientID:
 		err = fmt.Errorf("claim azp differs from client ID %q", v.config.ClientID)
+	case token.Subject == "":
+		err = errors.New("claim sub is missing")
 	case user == "":
 		err = fmt.Errorf("claim %s is missing or is not a string", v.config.UserClaim)
 	case v.config.UserClaim == "email" && claims["email_verified"] != true:
 		err = errors.New("claim email_verified is not true")
-	case len(v.config.RequiredACR) > 0 && !slices.Contains(v.config.RequiredACR, acr):
-		err = fmt.Errorf("claim acr is %q, expected one of %q", acr, v.config.RequiredACR)
+	case len(v.config.RequiredACR) > 0 && !containsValue(acr, v.config.RequiredACR...):
+		err = fmt.Errorf("claim %s is %q, expected one of %q: the client must request one, as required_acr in its profile does",
+			v.config.ACRClaim, fmt.Sprint(acr), v.config.RequiredACR)
 	default:
-		return &Identity{User: user, Nonce: token.Nonce, Organization: v.readOrganization(claims)}, claims, nil
+		return &Identity{
+			IssuerURL: v.config.IssuerURL, Subject: token.Subject, User: user, Nonce: token.Nonce, Organization: v.readOrganization(claims),
+			BindingVersion: v.config.BindingVersion, IsFromFirstProvider: v.isFirst,
+		}, claims, nil
 	}
 	return nil, nil, fmt.Errorf("%w: %w", ErrInvalidToken, err)
 }

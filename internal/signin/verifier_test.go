@@ -34,6 +34,7 @@ func TestClaimsAreChecked(t *testing.T) {
 	issuer, now := startTestIssuer(t), time.Now().Unix()
 	verifier := newTestVerifier(t, Config{IssuerURL: issuer.URL(), ClientID: "korvel", UserClaim: "email", RequiredACR: []string{"mfa"}, AdministratorValue: "help-desk"})
 	type claims = map[string]any
+	overage := claims{"groups": nil, "_claim_names": claims{"groups": "src1"}, "_claim_sources": claims{"src1": claims{}}}
 	for name, test := range map[string]struct {
 		overrides                                      claims
 		expectedFreshError, expectedAdministratorError error
@@ -48,13 +49,16 @@ func TestClaimsAreChecked(t *testing.T) {
 		"other issuer":      {claims{"iss": "other"}, ErrInvalidToken, ErrInvalidToken},
 		"other party":       {claims{"azp": "other"}, ErrInvalidToken, ErrInvalidToken},
 		"weak acr":          {claims{"acr": "password"}, ErrInvalidToken, ErrInvalidToken},
+		"no subject":        {claims{"sub": nil}, ErrInvalidToken, ErrInvalidToken},
+		"acr in an array":   {claims{"acr": []string{"password", "mfa"}}, nil, nil},
+		"group overage":     {overage, nil, ErrNotAdministrator},
 		"no user":           {claims{"email": 7}, ErrInvalidToken, ErrInvalidToken},
 		"unverified email":  {claims{"email_verified": nil}, ErrInvalidToken, ErrInvalidToken},
 		"oversized":         {claims{"padding": strings.Repeat("x", MaxTokenBytes)}, ErrInvalidToken, ErrInvalidToken},
 	} {
 		t.Run(name, func(t *testing.T) {
 			content := claims{
-				"iss": issuer.URL(), "aud": "korvel", "exp": now + 3600, "auth_time": now, "acr": "mfa",
+				"iss": issuer.URL(), "aud": "korvel", "sub": "1", "exp": now + 3600, "auth_time": now, "acr": "mfa",
 				"email": "kofi@korvel.example", "email_verified": true, "groups": []string{"staff", "help-desk"},
 			}
 			maps.Copy(content, test.overrides)

@@ -8,7 +8,6 @@ import (
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/account/accountpb"
 	"korvel.example/korvel/internal/shard"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // The wake of a pending revocation repeats after half its age, within these bounds, because push
@@ -33,7 +32,7 @@ func (s *accountService) observeRevocation(user string) {
 
 // resumeRevocations observes the revocations that earlier leaders left pending.
 func (s *accountService) resumeRevocations(reader shard.Reader) error {
-	for _, user := range account.FindUsers(reader, &korvelv1.FindUsersRequest{PendingOnly: true}) {
+	for _, user := range account.ListPendingUsers(reader) {
 		s.observeRevocation(user)
 	}
 	return nil

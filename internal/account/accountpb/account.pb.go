@@ -36,8 +36,11 @@ type ShardState struct {
 	// The incarnation of the cluster's latest restore, and of the latest that rolled this shard back.
 	Incarnation         uint64 `protobuf:"varint,14,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	RollbackIncarnation uint64 `protobuf:"varint,15,opt,name=rollback_incarnation,json=rollbackIncarnation,proto3" json:"rollback_incarnation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The name index covers all accounts, or at least those of the users below index_cursor.
+	IsIndexed     bool   `protobuf:"varint,40,opt,name=is_indexed,json=isIndexed,proto3" json:"is_indexed,omitempty"`
+	IndexCursor   []byte `protobuf:"bytes,41,opt,name=index_cursor,json=indexCursor,proto3" json:"index_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -112,6 +115,20 @@ func (x *ShardState) GetRollbackIncarnation() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetIsIndexed() bool {
+	if x != nil {
+		return x.IsIndexed
+	}
+	return false
+}
+
+func (x *ShardState) GetIndexCursor() []byte {
+	if x != nil {
+		return x.IndexCursor
+	}
+	return nil
+}
+
 // Account holds what most commands need. Its size does not depend on the number of groups.
 type Account struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -125,6 +142,10 @@ type Account struct {
 	LinkingKeys   [][]byte `protobuf:"bytes,6,rep,name=linking_keys,json=linkingKeys,proto3" json:"linking_keys,omitempty"`
 	// Set at enrolment and never changed. Empty in a version 1 account: read it with GetOrganization of package account.
 	Organization string `protobuf:"bytes,40,opt,name=organization,proto3" json:"organization,omitempty"`
+	// Absent in a version 1 account until its next sign-in.
+	Binding *servicepb.Binding `protobuf:"bytes,43,opt,name=binding,proto3" json:"binding,omitempty"`
+	// As in DirectoryEntry.
+	IsNameReassigned bool `protobuf:"varint,44,opt,name=is_name_reassigned,json=isNameReassigned,proto3" json:"is_name_reassigned,omitempty"`
 	// The log holds the records in (trimmed_sequence, head_sequence].
 	HeadSequence    uint64 `protobuf:"varint,7,opt,name=head_sequence,json=headSequence,proto3" json:"head_sequence,omitempty"`
 	TrimmedSequence uint64 `protobuf:"varint,8,opt,name=trimmed_sequence,json=trimmedSequence,proto3" json:"trimmed_sequence,omitempty"`
@@ -242,6 +263,20 @@ func (x *Account) GetOrganization() string {
 		return x.Organization
 	}
 	return ""
+}
+
+func (x *Account) GetBinding() *servicepb.Binding {
+	if x != nil {
+		return x.Binding
+	}
+	return nil
+}
+
+func (x *Account) GetIsNameReassigned() bool {
+	if x != nil {
+		return x.IsNameReassigned
+	}
+	return false
 }
 
 func (x *Account) GetHeadSequence() uint64 {
@@ -1076,6 +1111,8 @@ type Command struct {
 	Caller *servicepb.Caller `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
 	// The leader's setting, in the commands that use quotas.
 	DefaultQuota *servicepb.Quota `protobuf:"bytes,40,opt,name=default_quota,json=defaultQuota,proto3" json:"default_quota,omitempty"`
+	// Set if the command needs a sign-in, except by format version 1.
+	SignIn *servicepb.VerifiedSignIn `protobuf:"bytes,43,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Command_Enrol
@@ -1098,6 +1135,8 @@ type Command struct {
 	//	*Command_RecordSeal
 	//	*Command_Charge
 	//	*Command_SetQuota
+	//	*Command_IndexAccounts
+	//	*Command_ReassignName
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1157,6 +1196,13 @@ func (x *Command) GetCaller() *servicepb.Caller {
 func (x *Command) GetDefaultQuota() *servicepb.Quota {
 	if x != nil {
 		return x.DefaultQuota
+	}
+	return nil
+}
+
+func (x *Command) GetSignIn() *servicepb.VerifiedSignIn {
+	if x != nil {
+		return x.SignIn
 	}
 	return nil
 }
@@ -1348,6 +1394,24 @@ func (x *Command) GetSetQuota() *servicepb.SetQuotaRequest {
 	return nil
 }
 
+func (x *Command) GetIndexAccounts() *IndexAccounts {
+	if x != nil {
+		if x, ok := x.Body.(*Command_IndexAccounts); ok {
+			return x.IndexAccounts
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReassignName() string {
+	if x != nil {
+		if x, ok := x.Body.(*Command_ReassignName); ok {
+			return x.ReassignName
+		}
+	}
+	return ""
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -1432,6 +1496,15 @@ type Command_SetQuota struct {
 	SetQuota *servicepb.SetQuotaRequest `protobuf:"bytes,42,opt,name=set_quota,json=setQuota,proto3,oneof"`
 }
 
+type Command_IndexAccounts struct {
+	IndexAccounts *IndexAccounts `protobuf:"bytes,44,opt,name=index_accounts,json=indexAccounts,proto3,oneof"`
+}
+
+type Command_ReassignName struct {
+	// Another user has enrolled with this name.
+	ReassignName string `protobuf:"bytes,45,opt,name=reassign_name,json=reassignName,proto3,oneof"`
+}
+
 func (*Command_Enrol) isCommand_Body() {}
 
 func (*Command_RequestLink) isCommand_Body() {}
@@ -1471,6 +1544,10 @@ func (*Command_RecordSeal) isCommand_Body() {}
 func (*Command_Charge) isCommand_Body() {}
 
 func (*Command_SetQuota) isCommand_Body() {}
+
+func (*Command_IndexAccounts) isCommand_Body() {}
+
+func (*Command_ReassignName) isCommand_Body() {}
 
 // InnerTransition is an inner creation or commit that the leader has validated.
 type InnerTransition struct {
@@ -2127,6 +2204,42 @@ func (*ExpireRows) Descriptor() ([]byte, []int) {
 	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{23}
 }
 
+type IndexAccounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexAccounts) Reset() {
+	*x = IndexAccounts{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexAccounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexAccounts) ProtoMessage() {}
+
+func (x *IndexAccounts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexAccounts.ProtoReflect.Descriptor instead.
+func (*IndexAccounts) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{24}
+}
+
 // Replay is a ledger entry: a command, and the state in which it left the account of user.
 type Replay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2141,7 +2254,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2266,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2279,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{24}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Replay) GetUser() string {
@@ -2200,7 +2313,7 @@ type SealProgress_Shard struct {
 
 func (x *SealProgress_Shard) Reset() {
 	*x = SealProgress_Shard{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2325,7 @@ func (x *SealProgress_Shard) String() string {
 func (*SealProgress_Shard) ProtoMessage() {}
 
 func (x *SealProgress_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2365,7 @@ type Upload_Entry struct {
 
 func (x *Upload_Entry) Reset() {
 	*x = Upload_Entry{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2377,7 @@ func (x *Upload_Entry) String() string {
 func (*Upload_Entry) ProtoMessage() {}
 
 func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2411,7 @@ var File_internal_account_accountpb_account_proto protoreflect.FileDescriptor
 
 const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
-	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a\x1einternal/servicepb/quota.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\"\xf7\x01\n" +
+	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a\"internal/servicepb/directory.proto\x1a\x1einternal/servicepb/quota.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\"\xb9\x02\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
@@ -2307,8 +2420,10 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vaudit_count\x18\x04 \x01(\x04R\n" +
 	"auditCount\x12 \n" +
 	"\vincarnation\x18\x0e \x01(\x04R\vincarnation\x121\n" +
-	"\x14rollback_incarnation\x18\x0f \x01(\x04R\x13rollbackIncarnation\"\xc5\n" +
+	"\x14rollback_incarnation\x18\x0f \x01(\x04R\x13rollbackIncarnation\x12\x1d\n" +
 	"\n" +
+	"is_indexed\x18( \x01(\bR\tisIndexed\x12!\n" +
+	"\findex_cursor\x18) \x01(\fR\vindexCursor\"\xa6\v\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
 	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12%\n" +
@@ -2317,7 +2432,9 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vactive_keys\x18\x05 \x03(\fR\n" +
 	"activeKeys\x12!\n" +
 	"\flinking_keys\x18\x06 \x03(\fR\vlinkingKeys\x12\"\n" +
-	"\forganization\x18( \x01(\tR\forganization\x12#\n" +
+	"\forganization\x18( \x01(\tR\forganization\x121\n" +
+	"\abinding\x18+ \x01(\v2\x17.korvel.service.BindingR\abinding\x12,\n" +
+	"\x12is_name_reassigned\x18, \x01(\bR\x10isNameReassigned\x12#\n" +
 	"\rhead_sequence\x18\a \x01(\x04R\fheadSequence\x12)\n" +
 	"\x10trimmed_sequence\x18\b \x01(\x04R\x0ftrimmedSequence\x12\x1b\n" +
 	"\tlog_bytes\x18\t \x01(\x04R\blogBytes\x12)\n" +
@@ -2403,12 +2520,13 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vlinking_key\x18\x03 \x01(\fR\n" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
-	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\"\xc8\v\n" +
+	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\"\xf0\f\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
 	"\x06caller\x18\x03 \x01(\v2\x16.korvel.service.CallerR\x06caller\x12:\n" +
-	"\rdefault_quota\x18( \x01(\v2\x15.korvel.service.QuotaR\fdefaultQuota\x12-\n" +
+	"\rdefault_quota\x18( \x01(\v2\x15.korvel.service.QuotaR\fdefaultQuota\x127\n" +
+	"\asign_in\x18+ \x01(\v2\x1e.korvel.service.VerifiedSignInR\x06signIn\x12-\n" +
 	"\x05enrol\x18\x04 \x01(\v2\x15.korvel.account.EnrolH\x00R\x05enrol\x12@\n" +
 	"\frequest_link\x18\x05 \x01(\v2\x1b.korvel.account.RequestLinkH\x00R\vrequestLink\x12D\n" +
 	"\finner_commit\x18\x06 \x01(\v2\x1f.korvel.account.InnerTransitionH\x00R\vinnerCommit\x12E\n" +
@@ -2433,7 +2551,9 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vrecord_seal\x18\x13 \x01(\v2\x1c.korvel.account.SealProgressH\x00R\n" +
 	"recordSeal\x127\n" +
 	"\x06charge\x18) \x01(\v2\x1d.korvel.service.ChargeRequestH\x00R\x06charge\x12>\n" +
-	"\tset_quota\x18* \x01(\v2\x1f.korvel.service.SetQuotaRequestH\x00R\bsetQuotaB\x06\n" +
+	"\tset_quota\x18* \x01(\v2\x1f.korvel.service.SetQuotaRequestH\x00R\bsetQuota\x12F\n" +
+	"\x0eindex_accounts\x18, \x01(\v2\x1d.korvel.account.IndexAccountsH\x00R\rindexAccounts\x12%\n" +
+	"\rreassign_name\x18- \x01(\tH\x00R\freassignNameB\x06\n" +
 	"\x04body\"\xd2\x02\n" +
 	"\x0fInnerTransition\x12)\n" +
 	"\x10credential_epoch\x18\x01 \x01(\x04R\x0fcredentialEpoch\x12)\n" +
@@ -2488,7 +2608,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12 \n" +
 	"\vdeactivated\x18\x03 \x01(\bR\vdeactivated\"\f\n" +
 	"\n" +
-	"ExpireRows\"\x82\x01\n" +
+	"ExpireRows\"\x0f\n" +
+	"\rIndexAccounts\"\x82\x01\n" +
 	"\x06Replay\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.korvel.account.CommandR\acommand\x121\n" +
@@ -2506,7 +2627,7 @@ func file_internal_account_accountpb_account_proto_rawDescGZIP() []byte {
 	return file_internal_account_accountpb_account_proto_rawDescData
 }
 
-var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*ShardState)(nil),                   // 0: korvel.account.ShardState
 	(*Account)(nil),                      // 1: korvel.account.Account
@@ -2532,74 +2653,80 @@ var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*ChangeLeaseHolders)(nil),           // 21: korvel.account.ChangeLeaseHolders
 	(*RecordEviction)(nil),               // 22: korvel.account.RecordEviction
 	(*ExpireRows)(nil),                   // 23: korvel.account.ExpireRows
-	(*Replay)(nil),                       // 24: korvel.account.Replay
-	(*SealProgress_Shard)(nil),           // 25: korvel.account.SealProgress.Shard
-	(*Upload_Entry)(nil),                 // 26: korvel.account.Upload.Entry
-	(*v1.RevocationStatus)(nil),          // 27: korvel.v1.RevocationStatus
-	(*v1.Device)(nil),                    // 28: korvel.v1.Device
-	(*v1.Membership)(nil),                // 29: korvel.v1.Membership
-	(*servicepb.PrepareJoin)(nil),        // 30: korvel.service.PrepareJoin
-	(*servicepb.JoinAttempt)(nil),        // 31: korvel.service.JoinAttempt
-	(*servicepb.Caller)(nil),             // 32: korvel.service.Caller
-	(*servicepb.Quota)(nil),              // 33: korvel.service.Quota
-	(*v1.InnerMessageRequest)(nil),       // 34: korvel.v1.InnerMessageRequest
-	(*v1.ReserveGenerationsRequest)(nil), // 35: korvel.v1.ReserveGenerationsRequest
-	(*v1.ClaimKeyPackageRequest)(nil),    // 36: korvel.v1.ClaimKeyPackageRequest
-	(*servicepb.PrepareJoinRequest)(nil), // 37: korvel.service.PrepareJoinRequest
-	(*servicepb.MembershipReports)(nil),  // 38: korvel.service.MembershipReports
-	(*servicepb.RestoreStep)(nil),        // 39: korvel.service.RestoreStep
-	(*servicepb.ChargeRequest)(nil),      // 40: korvel.service.ChargeRequest
-	(*servicepb.SetQuotaRequest)(nil),    // 41: korvel.service.SetQuotaRequest
-	(*v1.GetLinkResponse)(nil),           // 42: korvel.v1.GetLinkResponse
+	(*IndexAccounts)(nil),                // 24: korvel.account.IndexAccounts
+	(*Replay)(nil),                       // 25: korvel.account.Replay
+	(*SealProgress_Shard)(nil),           // 26: korvel.account.SealProgress.Shard
+	(*Upload_Entry)(nil),                 // 27: korvel.account.Upload.Entry
+	(*servicepb.Binding)(nil),            // 28: korvel.service.Binding
+	(*v1.RevocationStatus)(nil),          // 29: korvel.v1.RevocationStatus
+	(*v1.Device)(nil),                    // 30: korvel.v1.Device
+	(*v1.Membership)(nil),                // 31: korvel.v1.Membership
+	(*servicepb.PrepareJoin)(nil),        // 32: korvel.service.PrepareJoin
+	(*servicepb.JoinAttempt)(nil),        // 33: korvel.service.JoinAttempt
+	(*servicepb.Caller)(nil),             // 34: korvel.service.Caller
+	(*servicepb.Quota)(nil),              // 35: korvel.service.Quota
+	(*servicepb.VerifiedSignIn)(nil),     // 36: korvel.service.VerifiedSignIn
+	(*v1.InnerMessageRequest)(nil),       // 37: korvel.v1.InnerMessageRequest
+	(*v1.ReserveGenerationsRequest)(nil), // 38: korvel.v1.ReserveGenerationsRequest
+	(*v1.ClaimKeyPackageRequest)(nil),    // 39: korvel.v1.ClaimKeyPackageRequest
+	(*servicepb.PrepareJoinRequest)(nil), // 40: korvel.service.PrepareJoinRequest
+	(*servicepb.MembershipReports)(nil),  // 41: korvel.service.MembershipReports
+	(*servicepb.RestoreStep)(nil),        // 42: korvel.service.RestoreStep
+	(*servicepb.ChargeRequest)(nil),      // 43: korvel.service.ChargeRequest
+	(*servicepb.SetQuotaRequest)(nil),    // 44: korvel.service.SetQuotaRequest
+	(*v1.GetLinkResponse)(nil),           // 45: korvel.v1.GetLinkResponse
 }
 var file_internal_account_accountpb_account_proto_depIdxs = []int32{
-	3,  // 0: korvel.account.Account.leaves:type_name -> korvel.account.Bucket
-	3,  // 1: korvel.account.Account.intents:type_name -> korvel.account.Bucket
-	27, // 2: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
-	2,  // 3: korvel.account.Account.seals:type_name -> korvel.account.SealProgress
-	25, // 4: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
-	28, // 5: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
-	27, // 6: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
-	29, // 7: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
-	30, // 8: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
-	31, // 9: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
-	7,  // 10: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
-	32, // 11: korvel.account.Command.caller:type_name -> korvel.service.Caller
-	33, // 12: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
-	14, // 13: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
-	15, // 14: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
-	13, // 15: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
-	34, // 16: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
-	16, // 17: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
-	17, // 18: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
-	35, // 19: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
-	18, // 20: korvel.account.Command.upload:type_name -> korvel.account.Upload
-	36, // 21: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
-	37, // 22: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
-	38, // 23: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
-	19, // 24: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
-	22, // 25: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
-	23, // 26: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
-	21, // 27: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
-	39, // 28: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
-	24, // 29: korvel.account.Command.replay:type_name -> korvel.account.Replay
-	2,  // 30: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
-	40, // 31: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
-	41, // 32: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
-	5,  // 33: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	42, // 34: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	13, // 35: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	13, // 36: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	26, // 37: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	20, // 38: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	12, // 39: korvel.account.Replay.command:type_name -> korvel.account.Command
-	1,  // 40: korvel.account.Replay.outcome:type_name -> korvel.account.Account
-	10, // 41: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	28, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
+	3,  // 1: korvel.account.Account.leaves:type_name -> korvel.account.Bucket
+	3,  // 2: korvel.account.Account.intents:type_name -> korvel.account.Bucket
+	29, // 3: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
+	2,  // 4: korvel.account.Account.seals:type_name -> korvel.account.SealProgress
+	26, // 5: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
+	30, // 6: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
+	29, // 7: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
+	31, // 8: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
+	32, // 9: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
+	33, // 10: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
+	7,  // 11: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
+	34, // 12: korvel.account.Command.caller:type_name -> korvel.service.Caller
+	35, // 13: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
+	36, // 14: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
+	14, // 15: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
+	15, // 16: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
+	13, // 17: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
+	37, // 18: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	16, // 19: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
+	17, // 20: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
+	38, // 21: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	18, // 22: korvel.account.Command.upload:type_name -> korvel.account.Upload
+	39, // 23: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
+	40, // 24: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
+	41, // 25: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
+	19, // 26: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
+	22, // 27: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
+	23, // 28: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
+	21, // 29: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
+	42, // 30: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
+	25, // 31: korvel.account.Command.replay:type_name -> korvel.account.Replay
+	2,  // 32: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
+	43, // 33: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
+	44, // 34: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
+	24, // 35: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
+	5,  // 36: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	45, // 37: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	13, // 38: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	13, // 39: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	27, // 40: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	20, // 41: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	12, // 42: korvel.account.Replay.command:type_name -> korvel.account.Command
+	1,  // 43: korvel.account.Replay.outcome:type_name -> korvel.account.Account
+	10, // 44: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_account_accountpb_account_proto_init() }
@@ -2628,6 +2755,8 @@ func file_internal_account_accountpb_account_proto_init() {
 		(*Command_RecordSeal)(nil),
 		(*Command_Charge)(nil),
 		(*Command_SetQuota)(nil),
+		(*Command_IndexAccounts)(nil),
+		(*Command_ReassignName)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2635,7 +2764,7 @@ func file_internal_account_accountpb_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_account_accountpb_account_proto_rawDesc), len(file_internal_account_accountpb_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,15 +13,20 @@ import (
 // The shard methods behind the help desk API. The caller has authenticated the administrator and
 // checked the user name.
 var (
-	FindUsers = servicepb.NewStub[korvelv1.FindUsersRequest, korvelv1.FindUsersResponse](servicepb.FirstServiceMethod)
+	FindUsers = servicepb.NewStub[servicepb.UserQuery, korvelv1.FindUsersResponse](servicepb.FirstServiceMethod)
 	// GetAccount returns an empty summary for an unknown user.
 	GetAccount        = servicepb.NewStub[korvelv1.GetAccountRequest, korvelv1.AccountSummary](servicepb.FirstServiceMethod + 1)
-	ReadAuditLog      = servicepb.NewStub[korvelv1.ReadAuditLogRequest, korvelv1.ReadAuditLogResponse](servicepb.FirstServiceMethod + 2)
+	ReadAuditLog      = servicepb.NewStub[servicepb.AuditQuery, korvelv1.ReadAuditLogResponse](servicepb.FirstServiceMethod + 2)
 	DeactivateAccount = servicepb.NewStub[servicepb.Caller, korvelv1.Response](servicepb.FirstServiceMethod + 3)
 )
 
-func findUsers(reader shard.Reader, request *korvelv1.FindUsersRequest) (*korvelv1.FindUsersResponse, error) {
-	return &korvelv1.FindUsersResponse{Users: account.FindUsers(reader, request)}, nil
+func (s *service) findUsers(ctx context.Context, query *servicepb.UserQuery) (*korvelv1.FindUsersResponse, error) {
+	if err := s.completeIndex(ctx); err != nil {
+		return nil, err
+	}
+	return newSnapshotHandler(s, func(reader shard.Reader, query *servicepb.UserQuery) (*korvelv1.FindUsersResponse, error) {
+		return &korvelv1.FindUsersResponse{Users: account.FindUsers(reader, query)}, nil
+	})(ctx, query)
 }
 
 func getAccount(reader shard.Reader, request *korvelv1.GetAccountRequest) (*korvelv1.AccountSummary, error) {
@@ -32,8 +37,8 @@ func getAccount(reader shard.Reader, request *korvelv1.GetAccountRequest) (*korv
 	return summary, err
 }
 
-func readAuditLog(reader shard.Reader, request *korvelv1.ReadAuditLogRequest) (*korvelv1.ReadAuditLogResponse, error) {
-	return &korvelv1.ReadAuditLogResponse{Entries: account.ReadAuditLog(reader, request)}, nil
+func readAuditLog(reader shard.Reader, query *servicepb.AuditQuery) (*korvelv1.ReadAuditLogResponse, error) {
+	return &korvelv1.ReadAuditLogResponse{Entries: account.ReadAuditLog(reader, query)}, nil
 }
 
 func (s *service) deactivateAccount(ctx context.Context, caller *servicepb.Caller) (*korvelv1.Response, error) {

@@ -1,35 +1,15 @@
 package accountservice
 
 import (
-	"errors"
 	"time"
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
-
-// verifySignIn checks that the token is the caller's and binds action, deviceKey and the
-// revocation count, which Apply compares with the account's.
-func (c deviceCall) verifySignIn(signIn *korvelv1.SignIn, action korvelv1.SignIn_Action, deviceKey []byte) (*signin.Identity, error) {
-	identity, err := c.config.SignIn.VerifyToken(c.ctx, signIn.GetIdToken())
-	switch {
-	case errors.Is(err, signin.ErrProviderUnavailable):
-		return nil, &korvelv1.Error{Code: korvelv1.Error_UNAVAILABLE, Message: err.Error(), RetryAfterMs: 1000}
-	case err != nil:
-		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "sign_in: %v", err)
-	case identity.User != c.caller.User:
-		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
-			"sign_in has the token of user %q, expected %q", identity.User, c.caller.User)
-	case identity.Nonce != korvelv1.ComputeSignInNonce(action, deviceKey, signIn.GetRevocationCount(), signIn.GetSalt()):
-		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
-			"sign_in has a token whose nonce does not bind action %s on device %x", action, deviceKey)
-	}
-	return identity, nil
-}
 
 func (c deviceCall) readInnerSnapshot() (*account.InnerSnapshot, error) {
 	return readThrough(c.replica.View, func(reader shard.Reader) (*account.InnerSnapshot, error) {
@@ -63,7 +43,7 @@ func (c deviceCall) enrolDevice(request *korvelv1.EnrolRequest) (*korvelv1.Respo
 	if request.Recover {
 		action = korvelv1.SignIn_RECOVER
 	}
-	identity, err := c.verifySignIn(request.SignIn, action, c.caller.DeviceKey)
+	signIn, err := c.verifySignIn(request.SignIn, action, c.caller.DeviceKey)
 	if err != nil {
 		return nil, err
 	}
@@ -71,24 +51,25 @@ func (c deviceCall) enrolDevice(request *korvelv1.EnrolRequest) (*korvelv1.Respo
 	if err != nil {
 		return nil, err
 	}
-	if err := snapshot.CheckOrganization(identity.Organization); err != nil {
+	if err := snapshot.CheckOrganization(signIn.Organization); err != nil {
 		return nil, err
 	}
 	command, err := c.admitter.AdmitEnrol(snapshot, request)
 	if err != nil {
 		return nil, err
 	}
-	command.Organization = identity.Organization
-	return c.appendRecord(&accountpb.Command{Body: &accountpb.Command_Enrol{Enrol: command}})
+	command.Organization = signIn.Organization
+	return c.appendRecord(&accountpb.Command{SignIn: signIn, Body: &accountpb.Command_Enrol{Enrol: command}})
 }
 
 func (c deviceCall) requestLink(request *korvelv1.RequestLinkRequest) (*korvelv1.Response, error) {
-	if _, err := c.verifySignIn(request.SignIn, korvelv1.SignIn_LINK, c.caller.DeviceKey); err != nil {
+	signIn, err := c.verifySignIn(request.SignIn, korvelv1.SignIn_LINK, c.caller.DeviceKey)
+	if err != nil {
 		return nil, err
 	}
 	command, err := account.AdmitLinkRequest(c.caller.DeviceKey, request)
 	if err == nil {
-		_, err = c.proposeAsCaller(&accountpb.Command{Body: &accountpb.Command_RequestLink{RequestLink: command}})
+		_, err = c.proposeAsCaller(&accountpb.Command{SignIn: signIn, Body: &accountpb.Command_RequestLink{RequestLink: command}})
 	}
 	return &korvelv1.Response{}, err
 }
@@ -120,8 +101,10 @@ func (c deviceCall) revokeDevice(request *korvelv1.RevokeRequest) (*korvelv1.Res
 	if _, err := credential.ParseDeviceID(request.DeviceKey); err != nil {
 		return nil, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "device_key: %v", err)
 	}
+	var signIn *servicepb.VerifiedSignIn
 	if account.NeedsSignIn(c.caller, request.DeviceKey) {
-		if _, err := c.verifySignIn(request.SignIn, korvelv1.SignIn_REVOKE, request.DeviceKey); err != nil {
+		var err error
+		if signIn, err = c.verifySignIn(request.SignIn, korvelv1.SignIn_REVOKE, request.DeviceKey); err != nil {
 			return nil, err
 		}
 	}
@@ -136,7 +119,7 @@ func (c deviceCall) revokeDevice(request *korvelv1.RevokeRequest) (*korvelv1.Res
 			command.InnerCommit = transition
 		}
 	}
-	result, err := c.proposeAsCaller(&accountpb.Command{Body: &accountpb.Command_Revoke{Revoke: command}})
+	result, err := c.proposeAsCaller(&accountpb.Command{SignIn: signIn, Body: &accountpb.Command_Revoke{Revoke: command}})
 	if err != nil {
 		return nil, err
 	}

@@ -112,7 +112,7 @@ func (v *plainTokenVerifier) VerifyToken(_ context.Context, token string) (*sign
 	if !found {
 		return nil, signin.ErrInvalidToken
 	}
-	return &signin.Identity{User: user, Nonce: nonce, Organization: v.organization}, nil
+	return &signin.Identity{User: user, Subject: user, BindingVersion: 1, Nonce: nonce, Organization: v.organization}, nil
 }
 
 // groupStub reports every attempt as barred and records evictions and seals. It applies no command.

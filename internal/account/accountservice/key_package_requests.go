@@ -1,6 +1,7 @@
 package accountservice
 
 import (
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -8,6 +9,7 @@ import (
 
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -18,6 +20,9 @@ const (
 	claimsPerSecond = 20
 	maxClaimPairs   = 1 << 15
 )
+
+// anyName is the target of the claims whose user must be looked up.
+const anyName = "*"
 
 type claimPair struct{ claimer, target string }
 
@@ -49,6 +54,12 @@ func (c deviceCall) claimKeyPackage(request *korvelv1.ClaimKeyPackageRequest) (*
 	if err := account.CheckClaim(request); err != nil {
 		return nil, err
 	}
+	user, err := c.resolveClaimedUser(request)
+	if err != nil {
+		return nil, err
+	} else if user != request.User {
+		return c.forwardClaim(user, request.ClaimId)
+	}
 	if err := c.claims.takeToken(claimPair{c.caller.User, request.User}, time.Now()); err != nil {
 		return nil, err
 	}
@@ -57,6 +68,58 @@ func (c deviceCall) claimKeyPackage(request *korvelv1.ClaimKeyPackageRequest) (*
 		return nil, err
 	}
 	return &korvelv1.Response{Body: &korvelv1.Response_KeyPackage{KeyPackage: result.Claim}}, nil
+}
+
+// resolveClaimedUser returns the ID of the user whom request means. A user of an organization that the caller
+// cannot reach takes the same steps as an unknown one.
+func (c deviceCall) resolveClaimedUser(request *korvelv1.ClaimKeyPackageRequest) (string, error) {
+	organizations := c.config.Partners.ListReachable(c.caller.Organization)
+	entry, err := c.readDirectoryEntry(request.User)
+	if err != nil {
+		return "", err
+	} else if request.MinCredentialEpoch > 0 {
+		return request.User, c.checkReachable(request.User, entry, organizations)
+	} else if entry != nil && entry.Organization == c.caller.Organization && account.HoldsName(entry, request.User) {
+		return request.User, nil
+	}
+	// All of a claimer's lookups share one bucket, because each calls every account shard.
+	if err := c.claims.takeToken(claimPair{c.caller.User, anyName}, time.Now()); err != nil {
+		return "", err
+	}
+	entries, err := lookUpInAllShards(c.ctx, c.router, &servicepb.LookupRequest{Name: request.User})
+	if err != nil {
+		return "", err
+	}
+	return account.SelectNamedUser(entries, request.User, organizations)
+}
+
+// checkReachable reads entry again before a refusal, because it may be stale.
+func (c deviceCall) checkReachable(user string, entry *servicepb.DirectoryEntry, organizations []string) error {
+	isReachable := func(entry *servicepb.DirectoryEntry) bool {
+		return entry != nil && slices.Contains(organizations, entry.Organization)
+	}
+	if isReachable(entry) {
+		return nil
+	}
+	current, err := c.lookUpAccounts(c.ctx, &servicepb.LookupRequest{User: user})
+	if err == nil && !slices.ContainsFunc(current.Entries, isReachable) {
+		return account.NewNoAccountError(user)
+	}
+	return err
+}
+
+func (c deviceCall) forwardClaim(user string, claimID []byte) (*korvelv1.Response, error) {
+	// Credential epochs start at 1, so this excludes no KeyPackage.
+	claim := &korvelv1.ClaimKeyPackageRequest{User: user, ClaimId: claimID, MinCredentialEpoch: 1}
+	request := &korvelv1.Request{Body: &korvelv1.Request_ClaimKeyPackage{ClaimKeyPackage: claim}}
+	id := servicepb.LocateAccount(c.router.Layout(), user)
+	response, err := servicepb.ServeDevice.Call(c.ctx, c.router, id, &servicepb.DeviceRequest{Caller: c.caller, Request: request})
+	if err != nil {
+		return nil, newShardError(id, err)
+	} else if claimed := response.GetKeyPackage(); claimed != nil {
+		claimed.User = user
+	}
+	return response, nil
 }
 
 func (c deviceCall) uploadKeyPackages(request *korvelv1.UploadKeyPackagesRequest) (*korvelv1.Response, error) {

@@ -15,6 +15,9 @@ func (s *service) chargeQuota(ctx context.Context, request *servicepb.ChargeRequ
 	} else if err != nil {
 		return &servicepb.ChargeResponse{Error: servicepb.ConvertError(err)}, nil
 	}
+	if inviter := result.Charge.Inviter; inviter != nil {
+		inviter.Organizations = s.config.Partners.ListReachable(inviter.Organizations[0])
+	}
 	return result.Charge, nil
 }
 

@@ -34,7 +34,7 @@ func newReconciler(s *service) *reconciler {
 func (r *reconciler) runWorkers(ctx context.Context) {
 	r.retryUntilSuccess(ctx, "list pending revocations", func() error {
 		return r.replica.ViewSnapshot(func(reader shard.Reader) error {
-			for _, user := range account.FindUsers(reader, &korvelv1.FindUsersRequest{PendingOnly: true}) {
+			for _, user := range account.ListPendingUsers(reader) {
 				r.observeAccount(ctx, user, account.GetAccount(reader, user))
 				r.startSealer(ctx, user, false)
 			}

@@ -27,7 +27,7 @@ const (
 	DefaultSiblingTimeout = 5 * time.Second
 )
 
-// TokenVerifier is implemented by *signin.Verifier.
+// TokenVerifier is implemented by signin.Providers.
 type TokenVerifier interface {
 	VerifyToken(ctx context.Context, rawToken string) (*signin.Identity, error)
 }
@@ -54,6 +54,7 @@ type Config struct {
 	SiblingTimeout time.Duration
 	// DefaultQuota applies to the accounts that have no quota of their own. Its limits are positive.
 	DefaultQuota *servicepb.Quota
+	Partners     account.Partners
 	Metrics      *Metrics
 	Logger       *slog.Logger
 }
@@ -187,7 +188,11 @@ func (s *service) HandleRequest(request shard.Request) {
 	case servicepb.SetQuota.Method:
 		servicepb.SetQuota.ServeInGoroutine(request, s.setQuota)
 	case FindUsers.Method:
-		FindUsers.ServeInGoroutine(request, newSnapshotHandler(s, findUsers))
+		FindUsers.ServeInGoroutine(request, s.findUsers)
+	case lookUp.Method:
+		lookUp.ServeInGoroutine(request, s.lookUpAccounts)
+	case reassignName.Method:
+		reassignName.ServeInGoroutine(request, s.reassignName)
 	case GetAccount.Method:
 		GetAccount.ServeInGoroutine(request, newSnapshotHandler(s, getAccount))
 	case ReadAuditLog.Method:

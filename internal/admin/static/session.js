@@ -18,8 +18,9 @@ export async function callApi(method, request = {}) {
 }
 
 export async function beginSignIn() {
-  const { authorization, url } = await callApi("BeginSignIn", { url: location.origin + location.pathname });
-  sessionStorage.setItem("signIn", JSON.stringify({ authorization, hash: location.hash }));
+  const organization = new URLSearchParams(location.search).get("organization") ?? "";
+  const { authorization, url } = await callApi("BeginSignIn", { organization, url: location.origin + location.pathname });
+  sessionStorage.setItem("signIn", JSON.stringify({ authorization, organization, hash: location.hash }));
   location.assign(url);
 }
 
@@ -29,6 +30,7 @@ export async function finishSignIn() {
   if (!pending || !location.search) return;
   const url = location.href;
   sessionStorage.removeItem("signIn");
-  history.replaceState(null, "", location.pathname + pending.hash);
-  sessionStorage.setItem("session", JSON.stringify(await callApi("FinishSignIn", { authorization: pending.authorization, url })));
+  const { authorization, organization, hash } = pending;
+  history.replaceState(null, "", location.pathname + (organization && `?${new URLSearchParams({ organization })}`) + hash);
+  sessionStorage.setItem("session", JSON.stringify(await callApi("FinishSignIn", { authorization, organization, url })));
 }

@@ -25,8 +25,10 @@ const (
 type Account struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of every format in the store.
-	FormatVersion     uint32   `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	User              string   `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	User          string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	// Config.User at the enrolment, if the service replaced it by the ID in user.
+	RequestedUser     string   `protobuf:"bytes,60,opt,name=requested_user,json=requestedUser,proto3" json:"requested_user,omitempty"`
 	DeviceName        string   `protobuf:"bytes,3,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
 	DeviceKeySeed     []byte   `protobuf:"bytes,4,opt,name=device_key_seed,json=deviceKeySeed,proto3" json:"device_key_seed,omitempty"`
 	IssuerKeys        [][]byte `protobuf:"bytes,5,rep,name=issuer_keys,json=issuerKeys,proto3" json:"issuer_keys,omitempty"`
@@ -97,6 +99,13 @@ func (x *Account) GetFormatVersion() uint32 {
 func (x *Account) GetUser() string {
 	if x != nil {
 		return x.User
+	}
+	return ""
+}
+
+func (x *Account) GetRequestedUser() string {
+	if x != nil {
+		return x.RequestedUser
 	}
 	return ""
 }
@@ -791,10 +800,11 @@ var File_internal_deviceengine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xca\x06\n" +
+	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xf1\x06\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1f\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
+	"\x0erequested_user\x18< \x01(\tR\rrequestedUser\x12\x1f\n" +
 	"\vdevice_name\x18\x03 \x01(\tR\n" +
 	"deviceName\x12&\n" +
 	"\x0fdevice_key_seed\x18\x04 \x01(\fR\rdeviceKeySeed\x12\x1f\n" +

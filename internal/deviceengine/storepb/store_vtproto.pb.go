@@ -26,6 +26,7 @@ func (m *Account) CloneVT() *Account {
 	r := new(Account)
 	r.FormatVersion = m.FormatVersion
 	r.User = m.User
+	r.RequestedUser = m.RequestedUser
 	r.DeviceName = m.DeviceName
 	r.Sequence = m.Sequence
 	r.MembershipVersion = m.MembershipVersion
@@ -339,6 +340,15 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RequestedUser) > 0 {
+		i -= len(m.RequestedUser)
+		copy(dAtA[i:], m.RequestedUser)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RequestedUser)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.EpochStartUnixMs) > 0 {
 		for k := range m.EpochStartUnixMs {
@@ -1046,6 +1056,10 @@ func (m *Account) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	l = len(m.RequestedUser)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1885,6 +1899,38 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EpochStartUnixMs[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedUser", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestedUser = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1932,10 +1932,12 @@ func (x *UploadKeyPackagesRequest) GetKeyPackages() [][]byte {
 
 // ClaimKeyPackageRequest takes one KeyPackage of user. A retry repeats claim_id, 16 random bytes.
 type ClaimKeyPackageRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	User    string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	ClaimId []byte                 `protobuf:"bytes,2,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A user ID or a name, in any case and Unicode form.
+	User    string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	ClaimId []byte `protobuf:"bytes,2,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
 	// Excludes the packages of lower credential epochs, which cannot replace a leaf of this one (I3).
+	// If it is not zero, user is an exact user ID.
 	MinCredentialEpoch uint64 `protobuf:"varint,3,opt,name=min_credential_epoch,json=minCredentialEpoch,proto3" json:"min_credential_epoch,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1993,9 +1995,11 @@ func (x *ClaimKeyPackageRequest) GetMinCredentialEpoch() uint64 {
 }
 
 type ClaimKeyPackageResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KeyPackage    []byte                 `protobuf:"bytes,1,opt,name=key_package,json=keyPackage,proto3" json:"key_package,omitempty"`
-	LastResort    bool                   `protobuf:"varint,2,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	KeyPackage []byte                 `protobuf:"bytes,1,opt,name=key_package,json=keyPackage,proto3" json:"key_package,omitempty"`
+	LastResort bool                   `protobuf:"varint,2,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
+	// The user ID, if it differs from the request's user.
+	User          string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2042,6 +2046,13 @@ func (x *ClaimKeyPackageResponse) GetLastResort() bool {
 		return x.LastResort
 	}
 	return false
+}
+
+func (x *ClaimKeyPackageResponse) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
 }
 
 type CountKeyPackagesRequest struct {
@@ -2314,12 +2325,13 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x16ClaimKeyPackageRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\fR\aclaimId\x120\n" +
-	"\x14min_credential_epoch\x18\x03 \x01(\x04R\x12minCredentialEpoch\"[\n" +
+	"\x14min_credential_epoch\x18\x03 \x01(\x04R\x12minCredentialEpoch\"o\n" +
 	"\x17ClaimKeyPackageResponse\x12\x1f\n" +
 	"\vkey_package\x18\x01 \x01(\fR\n" +
 	"keyPackage\x12\x1f\n" +
 	"\vlast_resort\x18\x02 \x01(\bR\n" +
-	"lastResort\"\x19\n" +
+	"lastResort\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\"\x19\n" +
 	"\x17CountKeyPackagesRequest\"k\n" +
 	"\x18CountKeyPackagesResponse\x12'\n" +
 	"\x0favailable_count\x18\x01 \x01(\rR\x0eavailableCount\x12&\n" +

@@ -92,8 +92,9 @@ func (AuditEntry_Action) EnumDescriptor() ([]byte, []int) {
 }
 
 type FindUsersRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Matches a user ID or name from any of its words on, whatever the case, Unicode form and punctuation.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Only users with a revocation that is not done.
 	PendingOnly bool `protobuf:"varint,2,opt,name=pending_only,json=pendingOnly,proto3" json:"pending_only,omitempty"`
 	// Default 100, at most 1000.
@@ -243,13 +244,15 @@ func (x *GetAccountRequest) GetUser() string {
 }
 
 type AccountSummary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	Deactivated   bool                   `protobuf:"varint,2,opt,name=deactivated,proto3" json:"deactivated,omitempty"`
-	GroupCount    uint32                 `protobuf:"varint,3,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
-	Devices       []*Device              `protobuf:"bytes,4,rep,name=devices,proto3" json:"devices,omitempty"`
-	Revocations   []*RevocationStatus    `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	Organization  string                 `protobuf:"bytes,6,opt,name=organization,proto3" json:"organization,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	User         string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Deactivated  bool                   `protobuf:"varint,2,opt,name=deactivated,proto3" json:"deactivated,omitempty"`
+	GroupCount   uint32                 `protobuf:"varint,3,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	Devices      []*Device              `protobuf:"bytes,4,rep,name=devices,proto3" json:"devices,omitempty"`
+	Revocations  []*RevocationStatus    `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Organization string                 `protobuf:"bytes,6,opt,name=organization,proto3" json:"organization,omitempty"`
+	// The name at the user's latest sign-in. user is the account's ID, which never changes.
+	Name          string `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +325,13 @@ func (x *AccountSummary) GetRevocations() []*RevocationStatus {
 func (x *AccountSummary) GetOrganization() string {
 	if x != nil {
 		return x.Organization
+	}
+	return ""
+}
+
+func (x *AccountSummary) GetName() string {
+	if x != nil {
+		return x.Name
 	}
 	return ""
 }
@@ -1051,7 +1061,7 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\x11FindUsersResponse\x12\x14\n" +
 	"\x05users\x18\x01 \x03(\tR\x05users\"'\n" +
 	"\x11GetAccountRequest\x12\x12\n" +
-	"\x04user\x18\x01 \x01(\tR\x04user\"\xf7\x01\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\"\x8b\x02\n" +
 	"\x0eAccountSummary\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12 \n" +
 	"\vdeactivated\x18\x02 \x01(\bR\vdeactivated\x12\x1f\n" +
@@ -1059,7 +1069,8 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"groupCount\x12+\n" +
 	"\adevices\x18\x04 \x03(\v2\x11.korvel.v1.DeviceR\adevices\x12=\n" +
 	"\vrevocations\x18\x05 \x03(\v2\x1b.korvel.v1.RevocationStatusR\vrevocations\x12\"\n" +
-	"\forganization\x18\x06 \x01(\tR\forganization\"H\n" +
+	"\forganization\x18\x06 \x01(\tR\forganization\x12\x12\n" +
+	"\x04name\x18\x14 \x01(\tR\x04name\"H\n" +
 	"\x13RevokeDeviceRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +

@@ -153,7 +153,8 @@ type Error struct {
 	Code         Error_Code             `protobuf:"varint,1,opt,name=code,proto3,enum=korvel.v1.Error_Code" json:"code,omitempty"`
 	Message      string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	RetryAfterMs uint32                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	// The user whose KeyPackage or credential was refused.
+	// The user whose KeyPackage or credential was refused. With PERMISSION_DENIED for an enrolment or a
+	// link: the user ID as which to authenticate before repeating the request.
 	User string `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
 	// The account's revocation count, with STALE_SIGN_IN.
 	RevocationCount uint64 `protobuf:"varint,5,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`

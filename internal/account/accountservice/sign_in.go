@@ -1,0 +1,71 @@
+package accountservice
+
+import (
+	"errors"
+
+	"korvel.example/korvel/internal/account"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/signin"
+	"korvel.example/korvel/internal/username"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// verifySignIn checks that the token is the caller's and binds action, deviceKey and the
+// revocation count, which Apply compares with the account's.
+func (c deviceCall) verifySignIn(signIn *korvelv1.SignIn, action korvelv1.SignIn_Action, deviceKey []byte) (*servicepb.VerifiedSignIn, error) {
+	identity, err := c.config.SignIn.VerifyToken(c.ctx, signIn.GetIdToken())
+	switch {
+	case errors.Is(err, signin.ErrProviderUnavailable):
+		return nil, &korvelv1.Error{Code: korvelv1.Error_UNAVAILABLE, Message: err.Error(), RetryAfterMs: 1000}
+	case err != nil:
+		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "sign_in: %v", err)
+	case identity.Nonce != korvelv1.ComputeSignInNonce(action, deviceKey, signIn.GetRevocationCount(), signIn.GetSalt()):
+		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
+			"sign_in has a token whose nonce does not bind action %s on device %x", action, deviceKey)
+	}
+	if err := account.CheckUser(identity.User); err != nil {
+		return nil, err
+	}
+	verified := &servicepb.VerifiedSignIn{
+		Binding: &servicepb.Binding{
+			SubjectDigest: account.ComputeSubjectDigest(identity.IssuerURL, identity.Subject), Version: identity.BindingVersion, Name: identity.User,
+		},
+		Organization: identity.Organization, IsFromFirstProvider: identity.IsFromFirstProvider, IsNamePermanent: identity.User == identity.Subject,
+	}
+	if action == korvelv1.SignIn_REVOKE { // It never waits for another shard, and Apply checks the binding.
+		return verified, nil
+	}
+	entry, err := c.readDirectoryEntry(c.caller.User)
+	if err != nil || account.IsOwner(entry, verified, false) {
+		return verified, err
+	}
+	return verified, c.checkOwnAccount(verified, action != korvelv1.SignIn_LINK)
+}
+
+// checkOwnAccount returns nil if the caller names the account that belongs to signIn or will be created for it.
+func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, isEnrolment bool) error {
+	name := signIn.Binding.Name
+	entries, err := lookUpInAllShards(c.ctx, c.router, &servicepb.LookupRequest{Name: name, SubjectDigest: signIn.Binding.SubjectDigest})
+	if err != nil {
+		return err
+	}
+	user, err := account.SelectOwnAccount(entries, signIn)
+	if err != nil {
+		return err
+	} else if user != c.caller.User {
+		refusal := account.NewOtherUserError(signIn, c.caller.User)
+		if username.AreEqual(c.caller.User, name) || username.AreEqual(c.caller.User, user) {
+			refusal.User = user
+		}
+		return refusal
+	}
+	for _, entry := range entries {
+		if isEnrolment && entry.User != user && entry.Organization == signIn.Organization && account.HoldsName(entry, name) {
+			id := servicepb.LocateAccount(c.router.Layout(), entry.User)
+			if _, err := reassignName.Call(c.ctx, c.router, id, &servicepb.LookupRequest{User: entry.User, Name: name}); err != nil {
+				return newShardError(id, err)
+			}
+		}
+	}
+	return nil
+}

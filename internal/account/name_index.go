@@ -1,0 +1,138 @@
+package account
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/username"
+)
+
+// Each shard indexes its own accounts, so an index row changes in the same command as its account. A
+// lookup by anything but the user ID asks every shard. See journal/identity.md.
+
+// maxAccountsPerIndexing bounds the work of one IndexAccounts command.
+const maxAccountsPerIndexing = 256
+
+// termEnd separates a term from the user in an index key. No name contains it.
+const termEnd = "\x00"
+
+func buildNamePrefix(name string) []byte {
+	return tableName.buildKey([]byte(username.TrimNumber(username.Fold(name)) + termEnd))
+}
+
+func buildSearchPrefix(organization, term string) []byte {
+	return tableSearch.buildUserKey(organization, []byte(term))
+}
+
+func buildDirectoryEntry(user string, account *accountpb.Account) *servicepb.DirectoryEntry {
+	return &servicepb.DirectoryEntry{
+		User: user, Organization: GetOrganization(account), Binding: cmp.Or(account.Binding, &servicepb.Binding{Name: user}),
+		IsDeactivated: account.Deactivated, IsNameReassigned: account.IsNameReassigned,
+	}
+}
+
+// GetDirectoryEntry returns nil if user has no account.
+func GetDirectoryEntry(reader shard.Reader, user string) *servicepb.DirectoryEntry {
+	account := GetAccount(reader, user)
+	if account.GetHeadSequence() == 0 {
+		return nil
+	}
+	return buildDirectoryEntry(user, account)
+}
+
+func listIndexKeys(entry *servicepb.DirectoryEntry) [][]byte {
+	keys := [][]byte{buildSearchPrefix(entry.Organization, termEnd)}
+	if digest := entry.Binding.SubjectDigest; len(digest) > 0 {
+		keys = append(keys, tableSubject.buildKey(digest))
+	}
+	for _, name := range slices.Compact([]string{entry.User, entry.Binding.Name}) {
+		keys = append(keys, buildNamePrefix(name))
+		for _, term := range username.ListSearchTerms(name) {
+			keys = append(keys, buildSearchPrefix(entry.Organization, term+termEnd))
+		}
+	}
+	for index := range keys {
+		keys[index] = append(keys[index], entry.User...)
+	}
+	return keys
+}
+
+func (t *transaction) addToIndex(entry *servicepb.DirectoryEntry) {
+	for _, key := range listIndexKeys(entry) {
+		t.store.Set(key, []byte(entry.User))
+	}
+}
+
+// indexAccounts continues to add the accounts of format version 1 to the index.
+func (t *transaction) indexAccounts() {
+	state := t.editShardState()
+	if state.IsIndexed {
+		return
+	}
+	var entries []*servicepb.DirectoryEntry
+	t.store.Scan(tableAccount.buildKey(state.IndexCursor), (tableAccount + 1).buildKey(nil), func(key, value []byte) bool {
+		entries = append(entries, buildDirectoryEntry(string(key[1:]), decodeRow[accountpb.Account](value)))
+		state.IndexCursor = slices.Concat(key[1:], []byte{0})
+		return len(entries) < maxAccountsPerIndexing
+	})
+	state.IsIndexed = len(entries) < maxAccountsPerIndexing
+	for _, entry := range entries {
+		t.addToIndex(entry)
+	}
+}
+
+// appendIndexedUsers adds distinct users from the index rows with prefix, up to limit unless that is zero.
+func appendIndexedUsers(users []string, reader shard.Reader, prefix []byte, limit uint32) []string {
+	reader.Scan(prefix, shard.ComputePrefixEnd(prefix), func(_, user []byte) bool {
+		if !slices.Contains(users, string(user)) {
+			users = append(users, string(user))
+		}
+		return len(users) != int(limit)
+	})
+	return users
+}
+
+// LookUpAccounts answers request. Unless that names a user, it requires ShardState.IsIndexed.
+func LookUpAccounts(reader shard.Reader, request *servicepb.LookupRequest) (*servicepb.LookupResponse, error) {
+	users, response := []string{request.User}, &servicepb.LookupResponse{}
+	if request.User == "" {
+		users = appendIndexedUsers(nil, reader, buildNamePrefix(request.Name), 0)
+	}
+	if len(request.SubjectDigest) > 0 {
+		users = appendIndexedUsers(users, reader, tableSubject.buildKey(request.SubjectDigest), 0)
+	}
+	for _, user := range users {
+		if entry := GetDirectoryEntry(reader, user); entry != nil {
+			response.Entries = append(response.Entries, entry)
+		}
+	}
+	return response, nil
+}
+
+// FindUsers returns the users whose ID or name, from any word on, starts with the request's prefix. A
+// zero limit means no limit. It requires ShardState.IsIndexed.
+func FindUsers(reader shard.Reader, query *servicepb.UserQuery) (users []string) {
+	request, term := query.Request, username.BuildSearchTerm(query.Request.GetPrefix())
+	if term == "" && request.GetPrefix() != "" {
+		return nil
+	}
+	prefix := buildSearchPrefix(query.Organization, cmp.Or(term, termEnd))
+	if !request.GetPendingOnly() {
+		return appendIndexedUsers(nil, reader, prefix, request.GetLimit())
+	}
+	hasPrefix := func(key []byte) bool { return bytes.HasPrefix(key, prefix) }
+	for _, user := range ListPendingUsers(reader) {
+		if !slices.ContainsFunc(listIndexKeys(buildDirectoryEntry(user, GetAccount(reader, user))), hasPrefix) {
+			continue
+		}
+		users = append(users, user)
+		if len(users) == int(request.Limit) {
+			break
+		}
+	}
+	return users
+}

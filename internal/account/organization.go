@@ -1,0 +1,82 @@
+package account
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/username"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// GetOrganization returns the organization to which account belongs.
+func GetOrganization(account *accountpb.Account) string {
+	return cmp.Or(account.GetOrganization(), korvelv1.DefaultOrganization)
+}
+
+// Partners maps an organization to those with which it allows invitations.
+type Partners map[string][]string
+
+// ListReachable returns organization, followed by the organizations that it allows and that allow it.
+func (p Partners) ListReachable(organization string) []string {
+	reachable := []string{organization}
+	for _, partner := range p[organization] {
+		if slices.Contains(p[partner], organization) {
+			reachable = append(reachable, partner)
+		}
+	}
+	return reachable
+}
+
+// isHiddenFrom reports whether join must be refused like that of an unknown user.
+func (e *editor) isHiddenFrom(inviter *servicepb.Inviter, join *servicepb.PrepareJoin) bool {
+	return join.IsInvitation && !slices.Contains(inviter.GetOrganizations(), GetOrganization(e.Account))
+}
+
+// SelectNamedUser returns the one user in organizations whom name means. entries are those of all shards
+// for name. An active account takes precedence, and then one of the first organization.
+func SelectNamedUser(entries []*servicepb.DirectoryEntry, name string, organizations []string) (string, error) {
+	var ranks [4][]*servicepb.DirectoryEntry
+	for _, entry := range entries {
+		isNamed := HoldsName(entry, name) || username.AreEqual(entry.User, name) || username.AreEqual(formatUniqueName(entry.User), name)
+		rank := min(slices.Index(organizations, entry.Organization), 1)
+		if !isNamed || rank < 0 {
+			continue
+		} else if entry.IsDeactivated {
+			rank += 2
+		}
+		ranks[rank] = append(ranks[rank], entry)
+	}
+	for _, matches := range ranks {
+		if len(matches) == 1 {
+			return matches[0].User, nil
+		} else if len(matches) > 1 {
+			return "", newAmbiguityError(name, matches)
+		}
+	}
+	return "", NewNoAccountError(name)
+}
+
+// formatUniqueName numbers the first holder of a name too.
+func formatUniqueName(user string) string {
+	if username.TrimNumber(user) != user {
+		return user
+	}
+	return username.AppendNumber(user, 1)
+}
+
+func newAmbiguityError(name string, matches []*servicepb.DirectoryEntry) error {
+	var choices []string
+	for _, entry := range matches {
+		description := fmt.Sprintf("named %q", entry.Binding.Name)
+		if entry.IsNameReassigned {
+			description = "a former holder of the name"
+		}
+		choices = append(choices, fmt.Sprintf("%q (%s)", formatUniqueName(entry.User), description))
+	}
+	slices.Sort(choices)
+	return newInvalidError("%q matches several users, use one of %s", name, strings.Join(choices, ", "))
+}

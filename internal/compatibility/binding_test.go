@@ -1,0 +1,44 @@
+package compatibility
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/signin"
+)
+
+func TestVersion1AccountBindsAtItsNextSignIn(t *testing.T) {
+	a := startArchive(t, "testdata/version1.zip", 0)
+	issuer, err := signin.StartDevelopmentIssuer("127.0.0.1:0")
+	a.requireNoError(err)
+	defer issuer.Close()
+	member := a.cluster.Nodes()[0]
+	config, err := node.LoadConfig(member.ConfigPath)
+	a.requireNoError(err)
+	config.SignIn.IssuerURL, config.SignIn.UserClaim = issuer.URL(), "preferred_username"
+	a.requireNoError(errors.Join(config.Save(member.ConfigPath), member.Stop(), member.Restart(), member.WaitReady(a.ctx)))
+
+	for _, step := range []struct {
+		storeName, subject, expectedID string
+		expectedError                  error
+	}{
+		{"YAW-first", "owner", "", device.ErrAlreadyEnrolled},
+		{"yaw-second", "owner", "yaw", nil},
+		{"yaw.boateng-third", "owner", "yaw", nil},
+		{"yaw-fourth", "new holder", "yaw#2", nil},
+	} {
+		config := a.buildConfig(step.storeName)
+		config.SignIn = func(_ context.Context, nonce string) (string, error) {
+			return issuer.IssueTokenWithClaims(step.subject, nonce, map[string]any{"preferred_username": config.User})
+		}
+		recovered, err := device.Recover(a.ctx, config)
+		if !errors.Is(err, step.expectedError) {
+			t.Fatalf("Recover of %s returned %v, expected %v", step.storeName, err, step.expectedError)
+		} else if err == nil && a.requireDevice(recovered, nil).User() != step.expectedID {
+			t.Fatalf("%s has user ID %q, expected %q", step.storeName, recovered.User(), step.expectedID)
+		}
+	}
+}

@@ -1,0 +1,220 @@
+package e2e
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"korvel.example/korvel/internal/admin"
+	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/restore"
+	"korvel.example/korvel/internal/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// mailProvider is the additional provider of one organization. It names users by email address.
+type mailProvider struct {
+	issuer       *signin.DevelopmentIssuer
+	organization string
+	signInCount  atomic.Int64
+}
+
+func startMailProvider(t *testing.T, organization string) *mailProvider {
+	issuer, err := signin.StartDevelopmentIssuer("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { issuer.Close() })
+	return &mailProvider{issuer: issuer, organization: organization}
+}
+
+func (p *mailProvider) addToConfig(config *node.Config) {
+	config.AdditionalSignIn = append(config.AdditionalSignIn, node.SignInConfig{
+		IssuerURL: p.issuer.URL(), ClientID: signin.DevelopmentClientID, UserClaim: "email", Organization: p.organization,
+		AdministratorValue: signin.DevelopmentAdministratorGroup, AllowDevelopmentIssuer: true,
+	})
+}
+
+func (p *mailProvider) buildSignIn(subject, email string) deviceengine.SignInFunc {
+	return func(_ context.Context, nonce string) (string, error) {
+		p.signInCount.Add(1)
+		// The node must ignore the organization claim of an additional provider.
+		claims := map[string]any{"email": email, "email_verified": true, "organization": korvelv1.DefaultOrganization}
+		return p.issuer.IssueTokenWithClaims(subject, nonce, claims)
+	}
+}
+
+func (s *scenario) tryStartDevice(start fixture.StartFunc, user string, signIn deviceengine.SignInFunc) (*fixture.Device, error) {
+	config := s.BuildConfig(user, rand.Text())
+	config.SignIn = signIn
+	return s.StartDevice(s.ctx, start, config)
+}
+
+// startAs starts a device of the user with the given subject and address, and checks the account's ID.
+func (s *scenario) startAs(start fixture.StartFunc, provider *mailProvider, subject, email, expectedID string) *fixture.Device {
+	s.t.Helper()
+	started, err := s.tryStartDevice(start, email, provider.buildSignIn(subject, email))
+	s.requireNoError(err)
+	if started.User() != expectedID {
+		s.t.Fatalf("the user ID of %q is %q, expected %q", email, started.User(), expectedID)
+	}
+	return started
+}
+
+func (s *scenario) requireRefusal(err error, expected korvelv1.Error_Code) {
+	s.t.Helper()
+	if korvelv1.GetErrorCode(err) != expected {
+		s.t.Fatalf("error is %v, expected code %s", err, expected)
+	}
+}
+
+func (s *scenario) requireResolution(claimer *fixture.Device, name, expectedID string) {
+	s.t.Helper()
+	if user := s.claimKeyPackage(claimer, name).User; user != expectedID {
+		s.t.Fatalf("%q means user %q, expected %q", name, user, expectedID)
+	}
+}
+
+func (s *scenario) signInAsAdministrator(provider *mailProvider) context.Context {
+	token, err := provider.buildSignIn(signin.DevelopmentAdministrator, "help@"+provider.organization)(s.ctx, "unused")
+	s.requireNoError(err)
+	return admin.AttachToken(s.ctx, token)
+}
+
+func (s *scenario) requireSearchResult(ctx context.Context, request *korvelv1.FindUsersRequest, expected ...string) {
+	s.t.Helper()
+	_, client := s.dialAdmin()
+	found, err := client.FindUsers(ctx, request)
+	s.requireNoError(err)
+	if !slices.Equal(found.Users, expected) {
+		s.t.Errorf("the search {%v} found %q, expected %q", request, found.Users, expected)
+	}
+}
+
+func newMailScenario(t *testing.T) (*scenario, *mailProvider) {
+	acme := startMailProvider(t, "acme")
+	return newScenario(t, &localcluster.Options{Configure: acme.addToConfig}), acme
+}
+
+func TestRenamedUserKeepsTheAccount(t *testing.T) {
+	const firstName, secondName = "ama@acme.example", "ama.mensah@acme.example"
+	s, acme := newMailScenario(t)
+	s.laptop, s.user = s.startAs(deviceengine.Enrol, acme, "1", firstName, firstName), firstName
+	s.colleague = s.startAs(deviceengine.Enrol, acme, "2", "yaw@acme.example", "yaw@acme.example")
+	s.createGroups(2)
+
+	previousCount := acme.signInCount.Load()
+	phone := s.startAs(s.laptop.LinkSibling, acme, "1", secondName, firstName)
+	if count := acme.signInCount.Load() - previousCount; count != 1 {
+		t.Errorf("the link took %d sign-ins, expected 1", count)
+	}
+	s.stealLaptop()
+	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+	s.verifyRevocation(phone)
+
+	_, err := s.tryStartDevice(deviceengine.Enrol, secondName, acme.buildSignIn("1", secondName))
+	s.requireErrorIs(err, deviceengine.ErrAlreadyEnrolled)
+	s.verifyDelivery(s.startAs(deviceengine.Recover, acme, "1", secondName, firstName), s.colleague)
+	s.requireResolution(s.colleague, strings.ToUpper(secondName), firstName)
+	s.requireResolution(s.colleague, firstName, firstName)
+	s.requireSearchResult(s.signInAsAdministrator(acme), &korvelv1.FindUsersRequest{Prefix: "Mensah"}, firstName)
+}
+
+func TestNewHolderOfAnAddressGetsANewAccount(t *testing.T) {
+	const name = "ama@acme.example"
+	s, acme := newMailScenario(t)
+	s.laptop, s.user = s.startAs(deviceengine.Enrol, acme, "former", name, name), name
+	s.colleague = s.startAs(deviceengine.Enrol, acme, "2", "yaw@acme.example", "yaw@acme.example")
+	phone := s.startAs(s.laptop.LinkSibling, acme, "former", name, name)
+	s.createGroups(1)
+
+	// Even with the former holder's laptop, the new holder can neither revoke nor link.
+	s.requireNoError(s.laptop.Close())
+	s.laptop = s.openDevice("laptop", s.laptop.Config.Store, func(config *deviceengine.Config) { config.SignIn = acme.buildSignIn("new", name) })
+	_, err := s.laptop.Revoke(s.ctx, phone.ID())
+	s.requireRefusal(err, korvelv1.Error_PERMISSION_DENIED)
+	_, err = s.tryStartDevice(s.laptop.LinkSibling, name, acme.buildSignIn("new", name))
+	s.requireRefusal(err, korvelv1.Error_NOT_FOUND)
+
+	newHolder := s.startAs(deviceengine.Recover, acme, "new", name, name+"#2")
+	s.requireErrorIs(newHolder.SyncGroup(s.ctx, s.groups[0]), deviceengine.ErrNotMember)
+	s.verifyDelivery(s.colleague, phone)
+
+	_, err = s.colleague.ClaimKeyPackage(s.ctx, name)
+	if !errors.Is(err, deviceengine.ErrInvalidArgument) || !strings.Contains(err.Error(), name+"#2") {
+		t.Fatalf("the claim of an ambiguous name returned %v, expected a list of the users", err)
+	}
+	s.requireResolution(s.colleague, name+"#1", name)
+	s.requireResolution(s.colleague, name+"#2", name+"#2")
+	s.requireSuccess(s.colleague.ReplaceMembers(s.ctx, s.groups[0], name))
+	s.verifyDelivery(s.colleague, phone)
+
+	_, client := s.dialAdmin()
+	s.requireSuccess(client.DeactivateAccount(s.signInAsAdministrator(acme), &korvelv1.DeactivateAccountRequest{User: name}))
+	s.requireResolution(s.colleague, name, name+"#2")
+	for _, laterName := range []string{"Ama@acme.example", "contractor@acme.example"} {
+		_, err = s.tryStartDevice(deviceengine.Enrol, laterName, acme.buildSignIn("former", laterName))
+		s.requireErrorIs(err, deviceengine.ErrDeactivated)
+	}
+}
+
+func TestNamesMatchInAnyCaseAndUnicodeForm(t *testing.T) {
+	s := newScenario(t, &localcluster.Options{})
+	for _, user := range []string{"kofi", "Kofi.Mensah", "Ren\u00e9e"} {
+		s.startDevice(deviceengine.Enrol, user, "phone", nil)
+	}
+	_, err := s.tryStartDevice(deviceengine.Recover, "KOFI", s.Cluster.SignIn("KOFI"))
+	s.requireErrorIs(err, deviceengine.ErrAlreadyEnrolled)
+
+	group, err := s.laptop.CreateGroupWith(s.ctx, "KOFI", "rene\u0301e")
+	s.requireNoError(err)
+	s.requireSuccess(s.laptop.RemoveMembers(s.ctx, group, "Kofi"))
+	if members, err := s.laptop.ListMembers(group); !slices.Equal(members, []string{s.user, "Ren\u00e9e"}) {
+		t.Errorf("members are %q with error %v, expected the creator and Ren\u00e9e", members, err)
+	}
+
+	ctx, client := s.dialAdmin()
+	for prefix, expected := range map[string][]string{
+		"Kofi": {"Kofi.Mensah", "kofi"}, "Mensah": {"Kofi.Mensah"}, "kofi men": {"Kofi.Mensah"}, "RENE\u0301": {"Ren\u00e9e"},
+		"ensah": nil, "@": nil,
+	} {
+		s.requireSearchResult(ctx, &korvelv1.FindUsersRequest{Prefix: prefix}, expected...)
+	}
+	s.requireSuccess(client.DeactivateAccount(ctx, &korvelv1.DeactivateAccountRequest{User: "KOFI.MENSAH"}))
+	_, err = s.tryStartDevice(deviceengine.Enrol, "kofi.mensah", s.Cluster.SignIn("kofi.mensah"))
+	s.requireErrorIs(err, deviceengine.ErrDeactivated)
+}
+
+func TestBindingVersionMovesAccountsToAnotherProvider(t *testing.T) {
+	const name = "ama@acme.example"
+	s, former := newMailScenario(t)
+	s.startAs(deviceengine.Enrol, former, "1", name, name)
+	next := startMailProvider(t, former.organization)
+	s.reconfigureNodes(func(config *node.Config) {
+		config.AdditionalSignIn[0].IssuerURL, config.AdditionalSignIn[0].BindingVersion = next.issuer.URL(), 2
+	})
+	// An equal subject at another issuer is another person.
+	s.startAs(deviceengine.Recover, next, "1", "yaw@acme.example", "yaw@acme.example")
+	s.startAs(deviceengine.Recover, next, "2", name, name)
+	s.startAs(deviceengine.Recover, next, "3", name, name+"#2")
+}
+
+func TestRestoreKeepsBindings(t *testing.T) {
+	const name = "ama@acme.example"
+	plain, acme := newMailScenario(t)
+	s := &restoreScenario{scenario: plain}
+	rollBack := s.createBackup()
+	s.requireNoError(s.startAs(deviceengine.Enrol, acme, "former", name, name).Close())
+	s.requireNoError(s.startAs(deviceengine.Enrol, acme, "new", name, name+"#2").Close())
+	rollBack()
+	s.resumeShards(restore.Options{})
+	s.startAs(deviceengine.Recover, acme, "third", name, name+"#3")
+	s.startAs(deviceengine.Recover, acme, "former", "renamed@acme.example", name)
+}
