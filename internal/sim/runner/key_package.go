@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"korvel.example/korvel/credential"
@@ -36,8 +37,11 @@ func (t *theft) prepareStaleAdds(ctx context.Context) error {
 		return nil
 	}
 	adders, random := t.worker.listOnlineDevices(), t.worker.plan.NewRandom("stale adds", t.User)
+	adders = slices.DeleteFunc(adders, func(adder *simulatedDevice) bool {
+		return t.worker.plan.GetOrganization(adder.user) != t.worker.plan.GetOrganization(t.User)
+	})
 	if len(adders) == 0 {
-		adders = append(adders, t.worker.getLastUserDevice())
+		adders = append(adders, t.getColleagueDevice())
 		adders[0].Connect()
 	}
 	// The window ends at about twice the time to the acknowledgement.
@@ -93,14 +97,15 @@ func (t *theft) runStaleAdd(ctx, pending context.Context, index int) {
 	}
 }
 
-// getLastUserDevice returns a local device of a user who is not revoked, if the worker has one.
-func (w *worker) getLastUserDevice() *simulatedDevice {
-	return w.getFirstDevice(w.localUsers[len(w.localUsers)-1])
+// getColleagueDevice returns a local device of a colleague who is not revoked, if the worker has one.
+func (t *theft) getColleagueDevice() *simulatedDevice {
+	colleagues := t.worker.listLocalColleagues(t.User)
+	return t.worker.getFirstDevice(colleagues[len(colleagues)-1])
 }
 
 // probeClaim claims a KeyPackage of the revoked user through node, and records its credential.
 func (t *theft) probeClaim(ctx context.Context, node int) {
-	claimant := t.worker.getLastUserDevice()
+	claimant := t.getColleagueDevice()
 	session := t.worker.nodeClients[node].OpenSession(claimant.User(), claimant.PrivateKey(), transport.Handler{})
 	defer session.Close()
 	claim := &korvelv1.ClaimKeyPackageRequest{User: t.getUserName(), ClaimId: make([]byte, claimIDBytes)}

@@ -167,6 +167,14 @@ func (d *simulatedDevice) linkDevice(ctx context.Context, approver *simulatedDev
 	return nil
 }
 
+// listLocalColleagues returns the local users of the organization of user. Only they can invite user.
+func (w *worker) listLocalColleagues(user int) []int {
+	size := w.Workload.Population.OrganizationSize
+	start, _ := slices.BinarySearch(w.localUsers, user/size*size)
+	end, _ := slices.BinarySearch(w.localUsers, (user/size+1)*size)
+	return w.localUsers[start:end]
+}
+
 // claimKeyPackages claims one KeyPackage for each user who is local or whom a local user adds. No
 // single-use package exists yet, so it is the last-resort one, which serves all set-up joins.
 func (w *worker) claimKeyPackages(ctx context.Context) error {
@@ -183,7 +191,8 @@ func (w *worker) claimKeyPackages(ctx context.Context) error {
 		}
 	}
 	return runStep(ctx, w, "claim KeyPackages", tasksPerCore, users, func(ctx context.Context, user int32) error {
-		claimant := w.getFirstDevice(w.localUsers[int(user+1)%len(w.localUsers)])
+		colleagues := w.listLocalColleagues(int(user))
+		claimant := w.getFirstDevice(colleagues[int(user+1)%len(colleagues)])
 		return w.retryCall(ctx, func() (err error) {
 			w.keyPackages[user], err = claimant.ClaimKeyPackage(ctx, w.formatUserName(int(user)))
 			return err
