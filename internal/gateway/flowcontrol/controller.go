@@ -60,7 +60,7 @@ func NewController(config Config) *Controller {
 func buildWindowPolicy(p policy, config Config) traffic.WindowPolicy {
 	const initialSize = InitialWindowCount * RequestOverheadBytes
 	return traffic.WindowPolicy{
-		TargetDelay: p.targetDelay, MinSize: MinWindowCount * RequestOverheadBytes,
+		TargetDelay: p.targetDelay, MinSize: p.minWindowCount * RequestOverheadBytes,
 		InitialSize: initialSize, MaxSize: max(initialSize, config.MaxBytes/shardDivisor),
 	}
 }

@@ -53,6 +53,9 @@ type policy struct {
 	timeout time.Duration
 	// targetDelay is the latency that a window may add.
 	targetDelay time.Duration
+	// minWindowCount is the minimum size of a window, in small requests. It is higher for those that may
+	// wait for others of their own group or account.
+	minWindowCount int64
 	// causesPushes makes a request wait while the cluster is more than maxPushLag behind with its pushes.
 	causesPushes bool
 }
@@ -60,15 +63,15 @@ type policy struct {
 const second, millisecond = time.Second, time.Millisecond
 
 var policies = [kindCount]policy{
-	Revocation:     {traffic.Revocation, revocationPool, 1, 4, 30 * second, 0, false},
-	Authentication: {traffic.Revocation, authenticationPool, 4, 8, 30 * second, 0, false},
-	Subscription:   {traffic.Interactive, subscriptionPool, 1, 8, 30 * second, 0, false},
-	LongPoll:       {traffic.Interactive, longPollPool, 4, 8, 30 * second, 0, false},
-	Message:        {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 25 * millisecond, true},
-	Read:           {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 25 * millisecond, false},
-	Write:          {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 50 * millisecond, false},
+	Revocation:     {traffic.Revocation, revocationPool, 1, 4, 30 * second, 0, 0, false},
+	Authentication: {traffic.Revocation, authenticationPool, 4, 8, 30 * second, 0, 0, false},
+	Subscription:   {traffic.Interactive, subscriptionPool, 1, 8, 30 * second, 0, 0, false},
+	LongPoll:       {traffic.Interactive, longPollPool, 4, 8, 30 * second, 0, 0, false},
+	Message:        {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 25 * millisecond, 4, true},
+	Read:           {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 25 * millisecond, 8, false},
+	Write:          {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 50 * millisecond, 16, false},
 	// A commit that has waited for long has probably lost its epoch.
-	Commit: {traffic.Interactive, ordinaryPool, 1, 8, 10 * second, 50 * millisecond, true},
+	Commit: {traffic.Interactive, ordinaryPool, 1, 8, 10 * second, 50 * millisecond, 16, true},
 }
 
 // The policy that all kinds share.
@@ -77,8 +80,8 @@ const (
 	RequestOverheadBytes = 4 << 10
 	// RetryDelay is how long a refused device stays away.
 	RetryDelay = time.Second
-	// MinWindowCount and InitialWindowCount are sizes of a window, in small requests.
-	MinWindowCount, InitialWindowCount = 4, 32
+	// InitialWindowCount is the first size of a window, in small requests.
+	InitialWindowCount = 32
 
 	shardDivisor, groupDivisor = 4, 16
 	// A session or group that has fairShareBytes in flight waits fairSharePenalty longer than others.

@@ -39,7 +39,8 @@ func (w *window) enterOrEnqueue(t *Ticket) bool {
 
 // startTicket lets no single request fill the window, because it may be slow for reasons of its own.
 func (w *window) startTicket(t *Ticket, now time.Duration) {
-	t.windowCost = min(t.cost, w.limit.GetSize()/MinWindowCount)
+	const maxShareDivisor = 4
+	t.windowCost = min(t.cost, w.limit.GetSize()/maxShareDivisor)
 	w.inFlight += t.windowCost
 	t.startTime, t.inFlight = now, w.inFlight
 }
