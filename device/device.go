@@ -43,7 +43,7 @@ func (d *Device) ID() ID {
 	return d.engine.ID()
 }
 
-// User returns the name of the device's account.
+// User returns the ID of the device's account, which can differ from Config.User.
 func (d *Device) User() string {
 	return d.engine.User()
 }
