@@ -30,7 +30,8 @@ func newQuotaCommand() *cobra.Command {
 		}
 		return node.RunAsOperator(command.Context(), *configPath, func(client *cluster.Node) error {
 			router := client.Router()
-			status, err := servicepb.SetQuota.Call(command.Context(), router, servicepb.LocateAccount(router.Layout(), request.User), request)
+			id := servicepb.LocateAccount(router.Layout(), request.User)
+			status, err := servicepb.SetQuota.Call(command.Context(), router, id, request)
 			if err != nil {
 				return err
 			} else if status.Error != nil {

@@ -60,7 +60,9 @@ func BenchmarkRevocationAfterFlood(b *testing.B) {
 // drawGroupSize follows the sizes of a revoked user's groups in workloads/phones.toml. The mean is about 190.
 func drawGroupSize(random *rand.Rand) int {
 	percentile := random.IntN(100)
-	for _, class := range []struct{ percent, low, high float64 }{{11, 2, 3}, {14, 3, 11}, {31, 11, 61}, {33, 61, 401}, {11, 401, 2001}} {
+	for _, class := range []struct{ percent, low, high float64 }{
+		{11, 2, 3}, {14, 3, 11}, {31, 11, 61}, {33, 61, 401}, {11, 401, 2001},
+	} {
 		if percentile -= int(class.percent); percentile < 0 {
 			return int(class.low * math.Pow(class.high/class.low, random.Float64()))
 		}
@@ -121,7 +123,9 @@ func buildFloodPopulation(b *testing.B, groupCount int) *floodPopulation {
 	return p
 }
 
-func (p *floodPopulation) createGroup(creator *fixture.Device, colleagueCount int, others ...*deviceengine.KeyPackage) (deviceengine.GroupID, error) {
+func (p *floodPopulation) createGroup(
+	creator *fixture.Device, colleagueCount int, others ...*deviceengine.KeyPackage,
+) (deviceengine.GroupID, error) {
 	group, err := creator.CreateGroup(p.b.Context())
 	if added := append(others, p.keyPackages[:colleagueCount]...); err == nil && len(added) > 0 {
 		_, err = creator.Commit(p.b.Context(), group, deviceengine.Change{Add: added})

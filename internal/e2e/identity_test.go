@@ -137,7 +137,9 @@ func TestNewHolderOfAnAddressGetsANewAccount(t *testing.T) {
 
 	// Even with the former holder's laptop, the new holder can neither revoke nor link.
 	s.requireNoError(s.laptop.Close())
-	s.laptop = s.openDevice("laptop", s.laptop.Config.Store, func(config *deviceengine.Config) { config.SignIn = acme.buildSignIn("new", name) })
+	s.laptop = s.openDevice("laptop", s.laptop.Config.Store, func(config *deviceengine.Config) {
+		config.SignIn = acme.buildSignIn("new", name)
+	})
 	_, err := s.laptop.Revoke(s.ctx, phone.ID())
 	s.requireRefusal(err, korvelv1.Error_PERMISSION_DENIED)
 	_, err = s.tryStartDevice(s.laptop.LinkSibling, name, acme.buildSignIn("new", name))

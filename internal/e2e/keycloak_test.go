@@ -61,7 +61,9 @@ func TestRevocationStepsUpAtKeycloak(t *testing.T) {
 		t.Skip("-keycloak is not set")
 	}
 	const name = "ama@acme.example"
-	provider := node.SignInConfig{IssuerURL: *keycloakURL, ClientID: "korvel", UserClaim: "email", Organization: "acme", RequiredACR: []string{"mfa"}}
+	provider := node.SignInConfig{
+		IssuerURL: *keycloakURL, ClientID: "korvel", UserClaim: "email", Organization: "acme", RequiredACR: []string{"mfa"},
+	}
 	s := newScenario(t, &localcluster.Options{Configure: func(config *node.Config) {
 		config.AdditionalSignIn = []node.SignInConfig{provider}
 	}})

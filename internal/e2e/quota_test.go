@@ -27,7 +27,9 @@ func setQuota(ctx context.Context, local *localcluster.Cluster, request *service
 }
 
 // sendUntilQuota sends maximal messages to groups in turn until the byte quota stops one.
-func sendUntilQuota(ctx context.Context, sender *fixture.Device, groups []deviceengine.GroupID, maxBytes int) (sentBytes int, err error) {
+func sendUntilQuota(
+	ctx context.Context, sender *fixture.Device, groups []deviceengine.GroupID, maxBytes int,
+) (sentBytes int, err error) {
 	message := make([]byte, deviceengine.MaxPlaintextBytes)
 	for index := 0; sentBytes <= maxBytes && ctx.Err() == nil; index++ {
 		sendCtx, cancel := context.WithTimeout(ctx, time.Second)

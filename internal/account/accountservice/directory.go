@@ -26,7 +26,9 @@ func newShardError(id shard.ID, err error) error {
 	return &korvelv1.Error{Code: korvelv1.Error_UNAVAILABLE, Message: message}
 }
 
-func lookUpInAllShards(ctx context.Context, router shard.Router, request *servicepb.LookupRequest) ([]*servicepb.DirectoryEntry, error) {
+func lookUpInAllShards(
+	ctx context.Context, router shard.Router, request *servicepb.LookupRequest,
+) ([]*servicepb.DirectoryEntry, error) {
 	ids := router.Layout().ListShards(shard.KindAccount)
 	entries := make([][]*servicepb.DirectoryEntry, len(ids))
 	var calls errgroup.Group

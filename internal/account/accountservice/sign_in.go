@@ -12,7 +12,9 @@ import (
 
 // verifySignIn checks that the token is the caller's and binds action, deviceKey and the
 // revocation count, which Apply compares with the account's.
-func (c deviceCall) verifySignIn(signIn *korvelv1.SignIn, action korvelv1.SignIn_Action, deviceKey []byte) (*servicepb.VerifiedSignIn, error) {
+func (c deviceCall) verifySignIn(
+	signIn *korvelv1.SignIn, action korvelv1.SignIn_Action, deviceKey []byte,
+) (*servicepb.VerifiedSignIn, error) {
 	identity, err := c.config.SignIn.VerifyToken(c.ctx, signIn.GetIdToken())
 	switch {
 	case errors.Is(err, signin.ErrProviderUnavailable):
@@ -28,9 +30,11 @@ func (c deviceCall) verifySignIn(signIn *korvelv1.SignIn, action korvelv1.SignIn
 	}
 	verified := &servicepb.VerifiedSignIn{
 		Binding: &servicepb.Binding{
-			SubjectDigest: account.ComputeSubjectDigest(identity.IssuerURL, identity.Subject), Version: identity.BindingVersion, Name: identity.User,
+			SubjectDigest: account.ComputeSubjectDigest(identity.IssuerURL, identity.Subject),
+			Version:       identity.BindingVersion, Name: identity.User,
 		},
-		Organization: identity.Organization, IsFromFirstProvider: identity.IsFromFirstProvider, IsNamePermanent: identity.User == identity.Subject,
+		Organization: identity.Organization, IsFromFirstProvider: identity.IsFromFirstProvider,
+		IsNamePermanent: identity.User == identity.Subject,
 	}
 	if action == korvelv1.SignIn_REVOKE { // It never waits for another shard, and Apply checks the binding.
 		return verified, nil
@@ -45,7 +49,8 @@ func (c deviceCall) verifySignIn(signIn *korvelv1.SignIn, action korvelv1.SignIn
 // checkOwnAccount returns nil if the caller names the account that belongs to signIn or will be created for it.
 func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, isEnrolment bool) error {
 	name := signIn.Binding.Name
-	entries, err := lookUpInAllShards(c.ctx, c.router, &servicepb.LookupRequest{Name: name, SubjectDigest: signIn.Binding.SubjectDigest})
+	request := &servicepb.LookupRequest{Name: name, SubjectDigest: signIn.Binding.SubjectDigest}
+	entries, err := lookUpInAllShards(c.ctx, c.router, request)
 	if err != nil {
 		return err
 	}
