@@ -148,10 +148,15 @@ func decodeTree(config *Config, suite *ciphersuite.Suite, data []byte) (*Tree, e
 	if err != nil {
 		return nil, err
 	}
-	depth := bits.Len(uint(len(nodes))) - 1
-	tree := &Tree{config: config, suite: suite, root: linkNodes(nodes, rootIndex(depth)), depth: depth}
-	tree.newWalker().hashSubtree(tree.root, rootIndex(depth))
+	tree := linkTree(config, suite, nodes)
+	tree.newWalker().hashSubtree(tree.root, rootIndex(tree.depth))
 	return tree, nil
+}
+
+// linkTree turns the array representation of a tree into links. It computes no hash.
+func linkTree(config *Config, suite *ciphersuite.Suite, nodes []*treeNode) *Tree {
+	depth := bits.Len(uint(len(nodes))) - 1
+	return &Tree{config: config, suite: suite, root: linkNodes(nodes, rootIndex(depth)), depth: depth}
 }
 
 func readNodeArray(d *wire.Decoder, cache *Cache) (nodes []*treeNode) {

@@ -36,11 +36,15 @@ var blankNode = &treeNode{}
 // newLeafTreeNode copies encoding, the encoded leaf, so that the tree does not
 // retain the message that carried it.
 func newLeafTreeNode(cache *Cache, leaf *LeafNode, encoding []byte) *treeNode {
-	return &treeNode{content: cache.internLeaf(leaf, encoding), subtreeSummary: subtreeSummary{
+	return &treeNode{content: cache.internLeaf(leaf, encoding), subtreeSummary: summarizeLeaf(leaf)}
+}
+
+func summarizeLeaf(leaf *LeafNode) subtreeSummary {
+	return subtreeSummary{
 		memberCount:            1,
 		usedCredentials:        newCredentialSet(leaf.Credential.Type),
 		unsupportedCredentials: allCredentials &^ newCredentialSet(leaf.Capabilities.Credentials...),
-	}}
+	}
 }
 
 // summarizeChildren recomputes the summary of parent n and clears its hash.

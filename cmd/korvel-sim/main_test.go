@@ -74,31 +74,35 @@ func TestRunAndCheckGiveTheSameReport(t *testing.T) {
 	}
 }
 
+const workerCount = 4
+
+// runWorkers runs tinyWorkload on cluster. listFlags receives a path prefix in directory for each worker.
+func runWorkers(t *testing.T, cluster *localcluster.Cluster, directory string, listFlags func(path string) []string) {
+	t.Helper()
+	workers, ctx := errgroup.WithContext(t.Context())
+	for index := range workerCount {
+		arguments := []string{
+			"run", tinyWorkload, "--profile", cluster.ProfilePath(), "--skip-faults", "--sibling-worker-count=1", "--probe-worker",
+			"--worker-count", strconv.Itoa(workerCount), "--worker-index", strconv.Itoa(index),
+		}
+		workers.Go(func() error {
+			return runCommand(ctx, append(arguments, listFlags(filepath.Join(directory, strconv.Itoa(index)))...)...)
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestWorkersShareAnExternalCluster(t *testing.T) {
 	cluster, err := localcluster.Start(t.Context(), localcluster.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer cluster.Close()
-	const workerCount = 4
 	directory := t.TempDir()
-	runWorkers := func(listFlags func(path string) []string) {
-		workers, ctx := errgroup.WithContext(t.Context())
-		for index := range workerCount {
-			arguments := []string{
-				"run", tinyWorkload, "--profile", cluster.ProfilePath(), "--skip-faults", "--sibling-worker-count=1", "--probe-worker",
-				"--worker-count", strconv.Itoa(workerCount), "--worker-index", strconv.Itoa(index),
-			}
-			workers.Go(func() error {
-				return runCommand(ctx, append(arguments, listFlags(filepath.Join(directory, strconv.Itoa(index)))...)...)
-			})
-		}
-		if err := workers.Wait(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	runWorkers(func(string) []string { return []string{"--save-population", directory} })
-	runWorkers(func(path string) []string {
+	runWorkers(t, cluster, directory, func(string) []string { return []string{"--save-population", directory} })
+	runWorkers(t, cluster, directory, func(path string) []string {
 		return []string{"--load-population", directory, "--history", path + ".history", "--measurements", path + ".measurements"}
 	})
 	historyPaths, _ := filepath.Glob(filepath.Join(directory, "*.history"))

@@ -4,6 +4,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"korvel.example/korvel/internal/localcluster"
 )
 
 func TestSavedPopulationIsReusable(t *testing.T) {
@@ -22,4 +24,32 @@ func TestSavedPopulationIsReusable(t *testing.T) {
 	for range 2 {
 		runForReport(t, "run", tinyWorkload, "--load-population", directory)
 	}
+}
+
+func TestDerivedPopulationRunsOnALocalCluster(t *testing.T) {
+	runForReport(t, "run", tinyWorkload, "--derive-population")
+}
+
+func TestWorkersDeriveThePopulationOfAnExternalCluster(t *testing.T) {
+	populateNode := func(configPath string) error {
+		return runCommand(t.Context(), "populate", tinyWorkload, "--config", configPath)
+	}
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{NodeCount: 4, PrepareNode: populateNode})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cluster.Close()
+	if err := populateNode(cluster.Nodes()[0].ConfigPath); err == nil || !strings.Contains(err.Error(), "is not empty") {
+		t.Errorf("populating a used node: error = %v, expected a refusal", err)
+	}
+	flags := []string{"--derive-population", "--secrets", string(cluster.SecretsDirectory())}
+	otherSeed := []string{"run", tinyWorkload, "--profile", cluster.ProfilePath(), "--skip-faults", "--seed=2"}
+	if err := runCommand(t.Context(), append(otherSeed, flags...)...); err == nil || !strings.Contains(err.Error(), "does not hold") {
+		t.Errorf("another seed: error = %v, expected it to name the population", err)
+	}
+
+	directory := t.TempDir()
+	runWorkers(t, cluster, directory, func(path string) []string { return append([]string{"--history", path + ".history"}, flags...) })
+	historyPaths, _ := filepath.Glob(filepath.Join(directory, "*.history"))
+	runForReport(t, append([]string{"check"}, historyPaths...)...)
 }

@@ -24,20 +24,17 @@ type runFlags struct {
 	runner.Options
 	profilePath                               string
 	reportPath, parentDirectory, pprofAddress string
-	seed                                      int64
 	skipFaults                                bool
 }
 
 func newRunCommand() *cobra.Command {
 	var f runFlags
+	var loadWorkload func(path string) (*workload.Workload, error)
 	command := &cobra.Command{
 		Use: "run WORKLOAD.toml", Short: "Run a workload and check its history", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if f.Workload, err = workload.Load(arguments[0]); err != nil {
+			if f.Workload, err = loadWorkload(arguments[0]); err != nil {
 				return err
-			}
-			if command.Flags().Changed("seed") {
-				f.Workload.Seed = f.seed
 			}
 			if f.profilePath != "" {
 				f.External = &profile.Profile{}
@@ -55,11 +52,13 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&f.reportPath, "report", "", "write the JSON report to this file")
 	flags.StringVar(&f.HistoryPath, "history", "", "keep the history in this file")
 	flags.StringVar(&f.parentDirectory, "directory", "", "keep node data, stores and logs in a new subdirectory of this directory (default: temporary)")
-	flags.Int64Var(&f.seed, "seed", 0, "replace the workload's seed")
+	loadWorkload = addSeedFlag(command)
 	flags.StringVar(&f.profilePath, "profile", "", "use the running cluster of this client profile, which must trust a development issuer")
 	flags.BoolVar(&f.skipFaults, "skip-faults", false, "with --profile: run without injecting the workload's faults")
 	flags.StringVar(&f.SavePopulation, "save-population", "", "only build the population, and save it in this directory")
 	flags.StringVar(&f.LoadPopulation, "load-population", "", "start from the population saved in this directory")
+	flags.BoolVar(&f.DerivesPopulation, "derive-population", false, "compute the population from the seed instead of building it through the API")
+	flags.StringVar(&f.SecretsDirectory, "secrets", "", "with --derive-population and --profile: the secrets directory of the cluster or of a node")
 	flags.IntVar(&f.WorkerIndex, "worker-index", 0, "this worker's index, from 0")
 	flags.IntVar(&f.Workers.Count, "worker-count", 1, "number of workers")
 	flags.IntVar(&f.Workers.SiblingCount, "sibling-worker-count", 0, "reserve this many of the first workers for revoked users and their siblings")
@@ -69,6 +68,18 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&f.MeasurementsPath, "measurements", "", "write the measurements to this file before verification, for the summarize command")
 	flags.StringVar(&f.pprofAddress, "pprof-address", "", "serve this worker's /debug/pprof at host:port")
 	return command
+}
+
+// addSeedFlag returns a function that loads a workload and applies the flag to it.
+func addSeedFlag(command *cobra.Command) func(path string) (*workload.Workload, error) {
+	seed := command.Flags().Int64("seed", 0, "replace the workload's seed")
+	return func(path string) (*workload.Workload, error) {
+		w, err := workload.Load(path)
+		if err == nil && command.Flags().Changed("seed") {
+			w.Seed = *seed
+		}
+		return w, err
+	}
 }
 
 func (f *runFlags) validateFlags() error {
@@ -83,6 +94,10 @@ func (f *runFlags) validateFlags() error {
 		return fmt.Errorf("--start-delay %v is negative", f.StartDelay)
 	case f.SavePopulation != "" && f.LoadPopulation+f.HistoryPath+f.reportPath != "":
 		return errors.New("--save-population excludes --load-population, --history and --report")
+	case f.DerivesPopulation && f.SavePopulation+f.LoadPopulation != "":
+		return errors.New("--derive-population excludes --save-population and --load-population")
+	case (f.DerivesPopulation && f.External != nil) != (f.SecretsDirectory != ""):
+		return errors.New("--secrets is needed exactly when --derive-population and --profile are both set")
 	case f.Workers.Count > 1 && (f.External == nil || f.HistoryPath+f.SavePopulation == "" || f.reportPath != ""):
 		return errors.New("--worker-count above 1 needs --profile and --history, and no --report: `korvel-sim check` merges the histories")
 	case f.skipFaults && f.External == nil:

@@ -23,36 +23,67 @@ type RestoreOptions struct {
 
 // ListRestoredShards checks that source fits config, and returns the shards that RestoreNode loads.
 func ListRestoredShards(config Config, source *backup.Backup) ([]shard.ID, error) {
-	config.applyDefaults()
-	if err := config.validateMembers(); err != nil {
-		return nil, err
-	}
-	if !slices.ContainsFunc(config.InitialMembers, func(member Member) bool { return member.ID == config.NodeID }) {
-		return nil, fmt.Errorf("node %d is not an initial member; start it with an empty data directory instead", config.NodeID)
-	}
-	if actual, expected := config.Layout, source.Layout; actual != expected {
+	ids, err := config.listInitialShards()
+	if actual, expected := config.Layout, source.Layout; err == nil && actual != expected {
 		return nil, fmt.Errorf("the backup has %d account and %d group shards, but the node is configured with %d and %d",
 			expected.AccountShardCount, expected.GroupShardCount, actual.AccountShardCount, actual.GroupShardCount)
 	}
-	targets := createTopology(&config, nil).Targets
-	isElsewhere := func(id shard.ID) bool { return !slices.Contains(targets[id], config.NodeID) }
-	return slices.DeleteFunc(source.ListShards(), isElsewhere), nil
+	return ids, err
+}
+
+// listInitialShards applies the defaults, and returns the node's account and group shards in a new cluster.
+func (c *Config) listInitialShards() ([]shard.ID, error) {
+	c.applyDefaults()
+	if err := c.validateMembers(); err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(c.InitialMembers, func(member Member) bool { return member.ID == c.NodeID }) {
+		return nil, fmt.Errorf("node %d is not an initial member; start it with an empty data directory instead", c.NodeID)
+	}
+	targets := createTopology(c, nil).Targets
+	isElsewhere := func(id shard.ID) bool { return !slices.Contains(targets[id], c.NodeID) }
+	return slices.DeleteFunc(c.Layout.ListShards(shard.KindAccount, shard.KindGroup), isElsewhere), nil
 }
 
 // RestoreNode loads a stopped initial member's shards from source. When all initial members have
 // been restored and started, they create a new cluster. It returns the directory to which the
 // node's previous data was moved, or "".
 func RestoreNode(ctx context.Context, config Config, source *backup.Backup, options RestoreOptions) (string, error) {
-	config.applyDefaults()
-	ids, err := ListRestoredShards(config, source)
+	if _, err := ListRestoredShards(config, source); err != nil {
+		return "", err
+	}
+	return config.importShards(ctx, rafthost.Import{
+		Origin: source.ID, CopySegment: source.CopySegment, ReadRows: source.ReadRows,
+		FinishShard: func(id shard.ID, store shard.Store) {
+			if options.PrepareShard != nil {
+				options.PrepareShard(id, store)
+			}
+			if options.ReportProgress != nil {
+				options.ReportProgress(id, source.Shards[id.String()].CountBytes())
+			}
+		},
+	})
+}
+
+// ImportNode is RestoreNode for shards without segments whose rows readRows computes. Nodes with equal
+// origins must get equal rows.
+func ImportNode(ctx context.Context, config Config, origin string, readRows func(shard.Layout, shard.ID, shard.RowFunc) error) error {
+	_, err := config.importShards(ctx, rafthost.Import{
+		Origin: origin, FinishShard: func(shard.ID, shard.Store) {},
+		ReadRows: func(id shard.ID, visit shard.RowFunc) error { return readRows(config.Layout, id, visit) },
+	})
+	return err
+}
+
+// importShards completes source with the node's shards and the initial placement.
+func (c *Config) importShards(ctx context.Context, source rafthost.Import) (string, error) {
+	ids, err := c.listInitialShards()
 	if err != nil {
 		return "", err
 	}
-	host := rafthost.HostConfig{
-		Tuning: config.Tuning, DataFS: config.DataFS, DataDirectory: config.DataDirectory, Logger: config.Logger,
-	}
+	host := rafthost.HostConfig{Tuning: c.Tuning, DataFS: c.DataFS, DataDirectory: c.DataDirectory, Logger: c.Logger}
 	return rafthost.ImportShards(ctx, host, rafthost.Import{
-		Origin:        source.ID + config.buildOriginSuffix(),
+		Origin:        source.Origin + c.buildOriginSuffix(),
 		Shards:        append(ids, placementShard), // empty; it records the origin on a node without other shards
 		ReplacedNames: []string{topologyFileName},
 		CopySegment:   source.CopySegment,
@@ -63,11 +94,8 @@ func RestoreNode(ctx context.Context, config Config, source *backup.Backup, opti
 			return source.ReadRows(id, visit)
 		},
 		FinishShard: func(id shard.ID, store shard.Store) {
-			if id != placementShard && options.PrepareShard != nil {
-				options.PrepareShard(id, store)
-			}
-			if id != placementShard && options.ReportProgress != nil {
-				options.ReportProgress(id, source.Shards[id.String()].CountBytes())
+			if id != placementShard {
+				source.FinishShard(id, store)
 			}
 		},
 	})

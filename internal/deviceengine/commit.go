@@ -232,7 +232,7 @@ func (t *transaction) buildCommitOptions(plan commitPlan, held [][]byte) (option
 		removed, options.Proposals = append(removed, index), append(options.Proposals, mls.NewRemoveProposal(index))
 	}
 	for _, keyPackage := range plan.add {
-		user := readIdentity(keyPackage.Leaf.Credential)
+		user := ReadIdentity(keyPackage.Leaf.Credential)
 		if index, _, err := t.mls.Tree().FindLeaf(user); err != nil {
 			return options, err
 		} else if index != mls.NoLeaf && !slices.Contains(removed, index) {

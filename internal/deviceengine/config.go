@@ -195,6 +195,7 @@ func readCredential(leafCredential mls.Credential) *credential.Credential {
 	return parsed
 }
 
-func readIdentity(leafCredential mls.Credential) []byte {
+// ReadIdentity is the mls.Config.Identity of outer groups.
+func ReadIdentity(leafCredential mls.Credential) []byte {
 	return []byte(readCredential(leafCredential).User)
 }

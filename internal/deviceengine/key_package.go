@@ -15,8 +15,8 @@ import (
 // maxReplenishDelay spreads the siblings' reactions to a low pool, so that usually one uploads.
 const maxReplenishDelay = 500 * time.Millisecond
 
-// lastResortLifetime bounds how long a user with no device online can be invited.
-const lastResortLifetime = 360 * 24 * time.Hour
+// LastResortLifetime bounds how long a user with no device online can be invited.
+const LastResortLifetime = 360 * 24 * time.Hour
 
 // KeyPackage is a claimed KeyPackage, with which User can be added to one group.
 type KeyPackage struct {
@@ -77,24 +77,31 @@ func (d *Device) uploadKeyPackages(ctx context.Context, count int, includesLastR
 }
 
 func (d *Device) uploadBatch(ctx context.Context, generation generation, options virtualclient.KeyPackageOptions) error {
-	request, now := &korvelv1.UploadKeyPackagesRequest{}, d.clock.readTime()
+	var request *korvelv1.UploadKeyPackagesRequest
+	now := d.clock.readTime()
 	options.Lifetime = mls.NewLifetime(now, mls.DefaultLifetime)
-	options.LastResortLifetime = mls.NewLifetime(now, lastResortLifetime)
+	options.LastResortLifetime = mls.NewLifetime(now, LastResortLifetime)
 	err := d.config.Shared.limiter.run(ctx, func() error {
 		batch, err := d.keyring.CreateKeyPackages(generation.Generation, options)
 		if err != nil {
 			return err
 		}
-		request.Upload = batch.Upload
-		for _, keyPackage := range batch.KeyPackages {
-			request.KeyPackages = append(request.KeyPackages, keyPackage.Marshal())
-		}
+		request = BuildUploadRequest(batch)
 		return nil
 	})
 	if err == nil {
 		_, err = d.account.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_UploadKeyPackages{UploadKeyPackages: request}})
 	}
 	return err
+}
+
+// BuildUploadRequest returns the request that publishes batch.
+func BuildUploadRequest(batch *virtualclient.KeyPackageBatch) *korvelv1.UploadKeyPackagesRequest {
+	request := &korvelv1.UploadKeyPackagesRequest{Upload: batch.Upload}
+	for _, keyPackage := range batch.KeyPackages {
+		request.KeyPackages = append(request.KeyPackages, keyPackage.Marshal())
+	}
+	return request
 }
 
 func (d *Device) isPoolLow(availableCount uint32, hasLastResort bool) bool {

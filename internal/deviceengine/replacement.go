@@ -66,7 +66,7 @@ func (g *group) listLeaves(ctx context.Context, epoch uint64) (leaves []replacem
 // attempt calls it, so a repair never adds a user whom another commit has removed.
 func (t *transaction) selectReplacements(candidates []replacement) (selected []replacement, indexes []mls.LeafIndex, _ error) {
 	for _, candidate := range candidates {
-		index, leaf, err := t.mls.Tree().FindLeaf(readIdentity(candidate.leaf.Credential))
+		index, leaf, err := t.mls.Tree().FindLeaf(ReadIdentity(candidate.leaf.Credential))
 		if err != nil {
 			return nil, nil, err
 		} else if leaf != nil && index != t.mls.OwnIndex() && bytes.Equal(leaf.EncryptionKey, candidate.leaf.EncryptionKey) {

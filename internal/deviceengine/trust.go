@@ -41,7 +41,7 @@ func (s *Shared) getTrustDomain(pinnedKeys []ed25519.PublicKey) *trustDomain {
 
 func (t *trustDomain) buildMLSConfig(clock *serviceClock, hasStore bool) *mls.Config {
 	config := &mls.Config{
-		Identity: readIdentity, ValidateCredential: t.validateLeaf, MaxPastEpochs: korvelv1.MessageEpochWindow, Now: clock.readTime,
+		Identity: ReadIdentity, ValidateCredential: t.validateLeaf, MaxPastEpochs: korvelv1.MessageEpochWindow, Now: clock.readTime,
 	}
 	// The tree of a device with a store loads from that store, so it cannot be shared.
 	if !hasStore {

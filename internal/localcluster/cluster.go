@@ -45,6 +45,8 @@ type Options struct {
 	Environment []string
 	// Configure edits the configuration of each node.
 	Configure func(*node.Config)
+	// PrepareNode is called for each of the first nodes, before any of them starts.
+	PrepareNode func(configPath string) error
 }
 
 // Cluster is a running local cluster. It is safe for concurrent use.
@@ -117,7 +119,16 @@ func (c *Cluster) startNodes() error {
 		}
 	}
 	for _, n := range c.Nodes() {
-		if err := n.configureAndStart(); err != nil {
+		err := n.writeConfig()
+		if err == nil && c.options.PrepareNode != nil {
+			err = c.options.PrepareNode(n.ConfigPath)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, n := range c.Nodes() {
+		if err := n.Restart(); err != nil {
 			return err
 		}
 	}
@@ -131,7 +142,10 @@ func (c *Cluster) AddNode(ctx context.Context, gatewayOnly bool) (*Node, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := n.configureAndStart(); err != nil {
+	if err := n.writeConfig(); err != nil {
+		return nil, err
+	}
+	if err := n.Restart(); err != nil {
 		return nil, err
 	}
 	return n, n.WaitReady(ctx)

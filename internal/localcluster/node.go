@@ -75,15 +75,12 @@ func (c *Cluster) appendNode(gatewayOnly bool) (*Node, error) {
 	return n, err
 }
 
-func (n *Node) configureAndStart() error {
+func (n *Node) writeConfig() error {
 	config, err := n.buildConfig()
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(n.exportSecrets(), config.Save(n.ConfigPath)); err != nil {
-		return err
-	}
-	return n.Restart()
+	return errors.Join(n.exportSecrets(), config.Save(n.ConfigPath))
 }
 
 func (n *Node) exportSecrets() error {

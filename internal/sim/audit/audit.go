@@ -95,14 +95,23 @@ type replay struct {
 	creatorCount uint64
 	lastSequence uint64
 	leaves       []leaf
+	// addedAtCreation lists the members of a derived group after its owner.
+	addedAtCreation []string
 	// loggedProposals holds the bodies of the PROPOSAL records since the last commit.
 	loggedProposals [][]byte
 }
 
 // BuildGroupLog reduces records, a log from its creation, to digests and changes of membership.
-// creatorCount is the revocation count with which the group was created.
-func BuildGroupLog(group, creatorCount uint64, records []*korvelv1.Record, parseUser func(string) uint32) *history.GroupLog {
+// creatorCount is the revocation count with which the group was created. A derived group starts with the
+// leaves of derivedUsers, and its records start after the creation.
+func BuildGroupLog(
+	group, creatorCount uint64, records []*korvelv1.Record, parseUser func(string) uint32, derivedUsers ...string,
+) *history.GroupLog {
 	r := replay{log: &history.GroupLog{Group: group}, parseUser: parseUser, creatorCount: creatorCount}
+	if len(derivedUsers) > 0 {
+		r.addedAtCreation = derivedUsers[1:]
+		records = append([]*korvelv1.Record{{Kind: korvelv1.Record_CREATION, Sequence: 1, User: derivedUsers[0]}}, records...)
+	}
 	for _, record := range records {
 		if err := r.applyRecord(record); err != nil {
 			r.log.Error = fmt.Sprintf("record %d: %v", record.Sequence, err)
@@ -126,6 +135,10 @@ func (r *replay) applyRecord(record *korvelv1.Record) error {
 	switch record.Kind {
 	case korvelv1.Record_CREATION:
 		r.setLeaf(r.findBlankLeaf(), leaf{record.User, r.creatorCount}, history.LeafChange_OWN_COMMIT)
+		for _, user := range r.addedAtCreation {
+			r.leaves = append(r.leaves, leaf{})
+			r.setLeaf(len(r.leaves)-1, leaf{user: user}, history.LeafChange_ADD)
+		}
 	case korvelv1.Record_PROPOSAL:
 		r.loggedProposals = append(r.loggedProposals, record.Body)
 	case korvelv1.Record_COMMIT:

@@ -3,6 +3,8 @@ package runner
 import (
 	"context"
 	"net"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"korvel.example/korvel/device/transport"
@@ -93,19 +95,29 @@ func (w *worker) countConnections(deviceCount int) int {
 
 // spreadDevices moves the online devices to the connections of the measured phase, and syncs them.
 func (w *worker) spreadDevices(ctx context.Context) error {
-	devices, round := w.listOnlineDevices(), &syncRound{}
-	clients := w.dialClients(w.countConnections(len(devices)), false)
+	devices := w.listOnlineDevices()
+	clients := make([]*transport.Client, min(w.countConnections(len(devices)), len(devices)))
 	w.metrics.addToCounter(report.CounterConnections, float64(len(clients)))
-	clientsByDevice := map[*simulatedDevice]*transport.Client{}
+	// Dialling on first use bounds the concurrent handshakes.
+	getClients := map[*simulatedDevice]func() *transport.Client{}
 	for index, d := range devices {
-		clientsByDevice[d] = clients[index%len(clients)]
+		if index >= len(clients) {
+			getClients[d] = getClients[devices[index%len(clients)]]
+			continue
+		}
+		getClients[d] = sync.OnceValue(func() *transport.Client {
+			clients[index] = w.dialClient(w.profile.Addresses, w.WorkerIndex*len(clients)+index)
+			return clients[index]
+		})
 	}
-	return runStep(ctx, w, "reconnect and sync devices", syncTasksPerCore, devices, func(ctx context.Context, d *simulatedDevice) error {
+	err := runStep(ctx, w, "reconnect and sync devices", syncTasksPerCore, devices, func(ctx context.Context, d *simulatedDevice) error {
 		d.Disconnect()
-		if err := d.SetClient(clientsByDevice[d]); err != nil {
+		if err := d.SetClient(getClients[d]()); err != nil {
 			return err
 		}
 		d.Connect()
-		return w.syncNewDevice(ctx, d, round.syncDevice)
+		return w.syncNewDevice(ctx, d)
 	})
+	w.sharedClients = append(w.sharedClients, slices.DeleteFunc(clients, func(c *transport.Client) bool { return c == nil })...)
+	return err
 }

@@ -2,8 +2,7 @@ package runner
 
 import (
 	"context"
-	"encoding/binary"
-	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
+	"korvel.example/korvel/internal/sim/plan"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -24,9 +24,7 @@ const (
 	firstStaleAddGroup = 1 << 41
 )
 
-func (w *worker) formatUserName(user int) string {
-	return fmt.Sprintf("user%d@%s-%d", user, w.Workload.Name, w.Workload.Seed)
-}
+func (w *worker) formatUserName(user int) string { return w.plan.FormatUserName(user) }
 
 func parseUserName(name string) uint32 {
 	digits, _, _ := strings.Cut(strings.TrimPrefix(name, "user"), "@")
@@ -34,12 +32,7 @@ func parseUserName(name string) uint32 {
 	return uint32(user)
 }
 
-// buildGroupID returns an ID that is unique to the workload and seed, and ends with group.
-func (w *worker) buildGroupID(group int) (id deviceengine.GroupID) {
-	binary.BigEndian.PutUint64(id[:], history.ComputeDigest(fmt.Append(nil, w.Workload.Name, w.Workload.Seed, group)))
-	binary.BigEndian.PutUint64(id[8:], uint64(group))
-	return id
-}
+func (w *worker) buildGroupID(group int) deviceengine.GroupID { return w.plan.BuildGroupID(group) }
 
 // isLocal reports whether this worker hosts user.
 func (w *worker) isLocal(user int) bool { return w.getFirstDevice(user) != nil }
@@ -47,6 +40,20 @@ func (w *worker) isLocal(user int) bool { return w.getFirstDevice(user) != nil }
 // getFirstDevice returns nil if another worker hosts user.
 func (w *worker) getFirstDevice(user int) *simulatedDevice {
 	return w.devices[w.plan.Users[user].FirstDevice]
+}
+
+// getDevices requires a local user.
+func (w *worker) getDevices(user int) []*simulatedDevice {
+	return w.devices[w.plan.Users[user].FirstDevice:][:w.plan.Users[user].DeviceCount]
+}
+
+// findRevocation requires a local revoked user.
+func (w *worker) findRevocation(user int) *revocation {
+	return w.revocations[slices.IndexFunc(w.revocations, func(r *revocation) bool { return r.User == user })]
+}
+
+func (w *worker) hasRevokedMember(group *plan.Group) bool {
+	return slices.ContainsFunc(group.Members, func(user int32) bool { return w.plan.IsRevoked(int(user)) })
 }
 
 // getOwner returns nil if another worker hosts the group's owner.
@@ -100,12 +107,15 @@ type stream struct {
 func (d *simulatedDevice) buildConfig() deviceengine.Config {
 	w, user := d.worker, d.worker.formatUserName(d.user)
 	config := deviceengine.Config{
-		User: user, Name: fmt.Sprintf("device%d", d.index), Client: w.setupClients[d.index%len(w.setupClients)],
+		User: user, Name: plan.FormatDeviceName(d.index), Client: w.setupClients[d.index%len(w.setupClients)],
 		SignIn: d.signIn, Shared: w.shared, Logger: w.logger.With("device", d.index),
 		KeyPackageCount: -1, SelfUpdateInterval: -1,
 		HandleEvent: func(event deviceengine.Event) { observe.RecordEvent(d, event) },
 	}
 	config.Hooks.DelayInvitedRequest = chargeCommitterLink
+	// A later stolen device takes no part in the refresh for an earlier revocation, which would then bypass
+	// the siblings' cores and links.
+	config.Hooks.DisableRefresh = d.isStolen && d != w.getFirstDevice(d.user)
 	observe.AttachSink(&config, d)
 	return config
 }

@@ -42,7 +42,6 @@ func (t *theft) prepareStaleAdds(ctx context.Context) error {
 	})
 	if len(adders) == 0 {
 		adders = append(adders, t.getColleagueDevice())
-		adders[0].Connect()
 	}
 	// The window ends at about twice the time to the acknowledgement.
 	window := 2*t.SiblingRoundTrip.Duration + 20*time.Millisecond
@@ -51,6 +50,7 @@ func (t *theft) prepareStaleAdds(ctx context.Context) error {
 			adder: adders[random.IntN(len(adders))], group: firstStaleAddGroup + t.device.index<<16 + index,
 			keyPackage: t.worker.keyPackages[t.User], delay: time.Duration(random.Float64() * random.Float64() * float64(window)),
 		}
+		add.adder.Connect()
 		err := add.adder.CreateGroupWithID(ctx, t.worker.buildGroupID(add.group))
 		if err == nil && index%4 != 3 {
 			if err = t.firstDevice.UploadKeyPackages(ctx, 1); err == nil {

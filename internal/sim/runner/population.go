@@ -7,12 +7,11 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/sim/population"
 	"korvel.example/korvel/internal/sim/report"
 )
 
 const (
-	// spareKeyPackageCount is each user's pool of single-use KeyPackages for the measured phase.
-	spareKeyPackageCount = 4
 	// The shared cache must hold the signatures of an organization's KeyPackages, and the commits that
 	// are in flight, whose number grows with the cores.
 	cacheEntriesPerUser, cacheEntriesPerCore = 3, 8192
@@ -21,14 +20,18 @@ const (
 	revokedUsersPerCore = 2
 )
 
-func (w *worker) joinWorkers(ctx context.Context) error {
+// selectShare does not wait for the cluster.
+func (w *worker) selectShare(context.Context) error {
+	w.keyPackages = make([]*deviceengine.KeyPackage, len(w.plan.Users))
 	w.allocateDevices()
 	w.selectGroups()
 	w.countPopulation()
 	w.shared = deviceengine.NewShared(cacheEntriesPerUser*min(w.Workload.Population.OrganizationSize, len(w.plan.Users)) + cacheEntriesPerCore*runtime.GOMAXPROCS(0))
 	w.dialSetupClients()
-	return w.runInLockstep(ctx, w.joinBarrier)
+	return nil
 }
+
+func (w *worker) joinWorkers(ctx context.Context) error { return w.runInLockstep(ctx, w.joinBarrier) }
 
 // buildPopulation creates this worker's users and groups through the public API.
 func (w *worker) buildPopulation(ctx context.Context) error {
@@ -41,7 +44,7 @@ func (w *worker) buildPopulation(ctx context.Context) error {
 		w.claimKeyPackages,
 		func(ctx context.Context) error {
 			return runStep(ctx, w, "upload KeyPackages", tasksPerCore, w.localUsers, func(ctx context.Context, user int) error {
-				return w.getFirstDevice(user).UploadKeyPackages(ctx, spareKeyPackageCount)
+				return w.getFirstDevice(user).UploadKeyPackages(ctx, population.SpareKeyPackageCount)
 			})
 		},
 		func(ctx context.Context) error { return w.buildGroups(ctx, "groups of offline users", offlineGroups) },
@@ -56,15 +59,16 @@ func (w *worker) buildPopulation(ctx context.Context) error {
 }
 
 func (w *worker) prepareRevocations(ctx context.Context) error {
-	return w.runInLockstep(ctx,
-		func(ctx context.Context) error {
-			return runStep(ctx, w, "prepare revoked users", revokedUsersPerCore, w.revocations, func(ctx context.Context, r *revocation) error { return r.prepareDevices(ctx) })
-		},
-		func(ctx context.Context) error {
-			return runStep(ctx, w, "start siblings", revokedUsersPerCore, w.revocations, func(ctx context.Context, r *revocation) error { return r.startCurrentSiblings(ctx) })
-		},
-		w.spreadDevices,
-	)
+	newStep := func(name string, runTask func(*revocation, context.Context) error) func(context.Context) error {
+		return func(ctx context.Context) error {
+			return runStep(ctx, w, name, revokedUsersPerCore, w.revocations, func(ctx context.Context, r *revocation) error {
+				return runTask(r, ctx)
+			})
+		}
+	}
+	return w.runInLockstep(ctx, newStep("prepare revoked users", (*revocation).prepareDevices), func(ctx context.Context) error {
+		return runPhases(ctx, newStep("start siblings", (*revocation).startCurrentSiblings), w.spreadDevices, w.startLatencyProbe)
+	})
 }
 
 // runInLockstep waits for the peer workers after each phase.
@@ -136,7 +140,7 @@ func (w *worker) enrolUser(ctx context.Context, user int) error {
 	if first.setDevice(enrolled); w.plan.IsRevoked(user) {
 		return nil
 	}
-	for _, d := range w.devices[first.index+1 : first.index+w.plan.Users[user].DeviceCount] {
+	for _, d := range w.getDevices(user)[1:] {
 		if err := w.retryCall(ctx, func() error { return d.linkDevice(ctx, first, d.buildConfig()) }); err != nil {
 			return err
 		}
@@ -178,7 +182,6 @@ func (w *worker) listLocalColleagues(user int) []int {
 // claimKeyPackages claims one KeyPackage for each user who is local or whom a local user adds. No
 // single-use package exists yet, so it is the last-resort one, which serves all set-up joins.
 func (w *worker) claimKeyPackages(ctx context.Context) error {
-	w.keyPackages = make([]*deviceengine.KeyPackage, len(w.plan.Users))
 	var users []int32
 	isListed := make([]bool, len(w.plan.Users))
 	for _, group := range w.groups {

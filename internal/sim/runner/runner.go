@@ -26,6 +26,7 @@ import (
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/plan"
+	"korvel.example/korvel/internal/sim/population"
 	"korvel.example/korvel/internal/sim/probe"
 	"korvel.example/korvel/internal/sim/workload"
 )
@@ -57,6 +58,10 @@ type Options struct {
 	// SavePopulation is a directory. If it is set, the run only builds the population and saves it
 	// there. LoadPopulation names such a directory, which replaces building.
 	SavePopulation, LoadPopulation string
+	// DerivesPopulation also replaces building: see package population. An external cluster must have been
+	// populated, and SecretsDirectory must hold its service keys.
+	DerivesPopulation bool
+	SecretsDirectory  string
 	// Progress receives one line for each step.
 	Progress io.Writer
 }
@@ -91,6 +96,7 @@ type worker struct {
 	peerWorkers []int
 	builder     atomic.Pointer[groupBuilder] // nil except while groups are built
 	devices     []*simulatedDevice           // by plan index; nil for another worker's
+	derived     *population.Population       // nil without DerivesPopulation
 	devicesByID sync.Map                     // deviceengine.ID to *simulatedDevice
 	// keyPackages holds the last-resort KeyPackages with which set-up adds users, by user.
 	keyPackages []*deviceengine.KeyPackage
@@ -129,7 +135,12 @@ func Run(ctx context.Context, options Options) (err error) {
 
 // selectPhases also prepares the files of a saved population.
 func (w *worker) selectPhases() (phases []func(context.Context) error, err error) {
-	phases = append(phases, w.connectCluster, w.joinWorkers)
+	phases = append(phases, w.connectCluster, w.selectShare)
+	finalPhases := []func(context.Context) error{w.prepareRevocations, w.runMeasuredPhase, w.saveMeasurements, w.verifyRun}
+	if w.DerivesPopulation {
+		return append(append(phases, w.derivePopulation, w.joinBarrier, w.verifySample, w.waitForWorkers), finalPhases...), nil
+	}
+	phases = append(phases, w.joinWorkers)
 	if w.SavePopulation != "" {
 		w.HistoryPath = w.getPopulationPath(w.SavePopulation, "history")
 		if _, err := os.Stat(w.HistoryPath); err == nil {
@@ -146,19 +157,22 @@ func (w *worker) selectPhases() (phases []func(context.Context) error, err error
 			return nil, fmt.Errorf("copy the cluster of population %s: %w", w.LoadPopulation, err)
 		}
 	}
-	return append(phases, createPopulation, w.prepareRevocations, w.startLatencyProbe, w.runMeasuredPhase, w.saveMeasurements, w.verifyRun), nil
+	return append(append(phases, createPopulation), finalPhases...), nil
 }
 
 func (w *worker) connectCluster(ctx context.Context) (err error) {
 	if w.External != nil {
 		w.profile = *w.External
 	} else {
-		w.cluster, err = localcluster.Start(ctx, localcluster.Options{
+		options := localcluster.Options{
 			NodeCount: w.Workload.Cluster.NodeCount, ZoneCount: w.Workload.Cluster.ZoneCount,
 			Directory:        filepath.Join(cmp.Or(w.SavePopulation, w.Directory), clusterDirectoryName),
 			EnablePartitions: w.hasFault(workload.FaultPartition, workload.FaultPartialPartition, workload.FaultLimitBandwidth),
-		})
-		if err != nil {
+		}
+		if w.DerivesPopulation {
+			options.PrepareNode = func(configPath string) error { return w.populateNode(ctx, configPath) }
+		}
+		if w.cluster, err = localcluster.Start(ctx, options); err != nil {
 			return fmt.Errorf("start cluster: %w", err)
 		}
 		w.profile = w.cluster.Profile()

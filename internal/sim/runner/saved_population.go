@@ -104,7 +104,7 @@ func (w *worker) loadPopulation(context.Context) error {
 		return fmt.Errorf("%s was saved with other parameters: only duration, traffic and faults may differ", file.Name())
 	}
 	for user := range w.plan.Users {
-		w.keyPackages = append(w.keyPackages, header.KeyPackages[user])
+		w.keyPackages[user] = header.KeyPackages[user]
 	}
 	trees := map[string]*mls.Tree{}
 	for range header.DeviceCount {

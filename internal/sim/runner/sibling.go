@@ -51,33 +51,19 @@ func (s *siblingDevice) getLiveProcess() *sibling.Process {
 	return nil
 }
 
-// linkStolenDevices links those after the first. They take no part in the refresh for an earlier
-// revocation, which would then bypass the siblings' cores and links.
-func (r *revocation) linkStolenDevices(ctx context.Context) error {
+// linkDevices links the devices after the first, which is cheaper than letting them follow the set-up of
+// every group.
+func (r *revocation) linkDevices(ctx context.Context) error {
+	if err := r.worker.syncNewDevice(ctx, r.firstDevice); err != nil {
+		return err
+	}
 	for _, t := range r.thefts[1:] {
-		config := t.device.buildConfig()
-		config.Hooks.DisableRefresh = true
-		if err := t.device.linkDevice(ctx, r.firstDevice, config); err != nil {
+		if err := t.device.linkDevice(ctx, r.firstDevice, t.device.buildConfig()); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-func (r *revocation) linkSiblings(ctx context.Context) error {
-	var stolenDevices []deviceengine.ID
-	for _, t := range r.thefts {
-		stolenDevices = append(stolenDevices, t.device.id)
-	}
 	for _, s := range r.siblings {
-		s.config = sibling.Config{
-			Profile: r.worker.profile, User: r.getUserName(), StolenDevices: stolenDevices,
-			StorePath: filepath.Join(r.worker.Directory, fmt.Sprintf("device%d.db", s.index)), StoreKey: make([]byte, store.KeyBytes),
-			CoreCount: r.SiblingCores, RoundTrip: r.SiblingRoundTrip.Duration, MbitPerSecond: r.SiblingMbitPerSecond,
-			IsPortable: r.SiblingCryptography == workload.CryptographyPortable,
-		}
-		rand.Read(s.config.StoreKey)
-		config, err := s.openStore()
+		config, err := r.createStore(s)
 		if err == nil {
 			err = s.linkDevice(ctx, r.firstDevice, config)
 		}
@@ -87,6 +73,20 @@ func (r *revocation) linkSiblings(ctx context.Context) error {
 		s.privateKey = s.PrivateKey()
 	}
 	return nil
+}
+
+func (r *revocation) createStore(s *siblingDevice) (deviceengine.Config, error) {
+	s.config = sibling.Config{
+		Profile: r.worker.profile, User: r.getUserName(),
+		StorePath: filepath.Join(r.worker.Directory, fmt.Sprintf("device%d.db", s.index)), StoreKey: make([]byte, store.KeyBytes),
+		CoreCount: r.SiblingCores, RoundTrip: r.SiblingRoundTrip.Duration, MbitPerSecond: r.SiblingMbitPerSecond,
+		IsPortable: r.SiblingCryptography == workload.CryptographyPortable,
+	}
+	rand.Read(s.config.StoreKey)
+	for _, t := range r.thefts {
+		s.config.StolenDevices = append(s.config.StolenDevices, t.device.id)
+	}
+	return s.openStore()
 }
 
 func (s *siblingDevice) openStore() (config deviceengine.Config, err error) {
@@ -111,18 +111,18 @@ func (s *siblingDevice) closeStore() (err error) {
 	return err
 }
 
-// prepareDevices links the siblings, which is cheaper than letting them follow the set-up of every
-// group, and lets those fall behind that the workload names.
+// prepareDevices lets those siblings fall behind that the workload names.
 func (r *revocation) prepareDevices(ctx context.Context) error {
-	if err := r.worker.syncRevokedDevice(ctx, r.firstDevice); err != nil {
-		return err
-	}
-	if err := runPhases(ctx, r.linkStolenDevices, r.linkSiblings); err != nil {
+	if r.worker.DerivesPopulation {
+		for _, d := range r.worker.getDevices(r.User) {
+			d.Connect()
+		}
+	} else if err := r.linkDevices(ctx); err != nil {
 		return err
 	}
 	for _, s := range r.siblings {
 		if workload.MissesCommits(s.state) {
-			if err := errors.Join(r.worker.syncRevokedDevice(ctx, s.simulatedDevice), s.closeStore()); err != nil {
+			if err := errors.Join(r.worker.syncNewDevice(ctx, s.simulatedDevice), s.closeStore()); err != nil {
 				return err
 			}
 		}
@@ -176,6 +176,7 @@ func (r *revocation) makeMissedCommits(ctx context.Context) error {
 // that will be stolen.
 func (r *revocation) findConnectedMember(group int) *simulatedDevice {
 	if owner := r.worker.getOwner(group); owner != nil && owner.isOnline {
+		owner.Connect()
 		return owner
 	}
 	return r.firstDevice
@@ -188,7 +189,7 @@ func (r *revocation) startCurrentSiblings(ctx context.Context) error {
 		if workload.MissesCommits(s.state) {
 			continue
 		}
-		err := errors.Join(r.worker.syncRevokedDevice(ctx, s.simulatedDevice), s.closeStore())
+		err := errors.Join(r.worker.syncNewDevice(ctx, s.simulatedDevice), s.closeStore())
 		if err == nil {
 			err = r.startSibling(ctx, s)
 		}
@@ -200,7 +201,7 @@ func (r *revocation) startCurrentSiblings(ctx context.Context) error {
 		}
 	}
 	for _, t := range r.thefts {
-		err := r.worker.syncRevokedDevice(ctx, t.device)
+		err := r.worker.syncNewDevice(ctx, t.device)
 		if err == nil {
 			t.initialSecrets, err = t.device.ExportSecrets()
 		}

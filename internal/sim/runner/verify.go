@@ -52,7 +52,7 @@ func (w *worker) verifyRun(ctx context.Context) error {
 		v.sendProbes,
 		w.waitForWorkers,
 		v.waitForPushes,
-		newReportingStep(w, "drain devices", online, new(syncRound).drainDevice),
+		newReportingStep(w, "drain devices", online, drainDevice),
 		w.drainReturningDevices,
 		func(ctx context.Context) error {
 			return runStep(ctx, w, "sync siblings", tasksPerCore, w.revocations, syncSiblings)
@@ -101,7 +101,7 @@ func (v *verifier) getSession(user int) *transport.Session {
 	if v.sessions[user] == nil {
 		key := v.getFirstDevice(user).PrivateKey()
 		if v.plan.IsRevoked(user) {
-			key = v.revocations[slices.IndexFunc(v.revocations, func(r *revocation) bool { return r.User == user })].siblings[0].privateKey
+			key = v.findRevocation(user).siblings[0].privateKey
 		}
 		v.sessions[user] = v.setupClients[user%len(v.setupClients)].OpenSession(v.formatUserName(user), key, transport.Handler{})
 	}
@@ -123,7 +123,7 @@ func (v *verifier) addOwnedGroups() {
 	}
 	for _, group := range v.worker.groups {
 		if owner := v.getOwner(group.ID); owner != nil {
-			addGroup(group.ID, owner, slices.ContainsFunc(group.Members, func(user int32) bool { return v.plan.IsRevoked(int(user)) }))
+			addGroup(group.ID, owner, v.hasRevokedMember(group))
 		}
 	}
 	for _, r := range v.revocations {
@@ -174,11 +174,14 @@ func (v *verifier) sendProbes(ctx context.Context) error {
 	return err
 }
 
-func (r *syncRound) drainDevice(ctx context.Context, d *simulatedDevice) error {
-	err := r.syncDevice(ctx, d)
+func drainDevice(ctx context.Context, d *simulatedDevice) error {
+	err := d.Sync(ctx)
 	d.Disconnect()
 	d.recordFinalState(&history.Device{Drained: true}, observe.ListGroupStates(d.Device))
-	return err
+	if err != nil {
+		return fmt.Errorf("device %d: %w", d.index, err)
+	}
+	return nil
 }
 
 // resyncDevices finishes postponed resyncs. Each takes an epoch, so those of one group run in sequence.
@@ -253,7 +256,7 @@ func (v *verifier) auditGroup(ctx context.Context, g *auditedGroup) error {
 		for _, r := range g.revocations {
 			creatorCount = max(creatorCount, r.creationCounts[g.id])
 		}
-		log := audit.BuildGroupLog(key, creatorCount, records, parseUserName)
+		log := audit.BuildGroupLog(key, creatorCount, records, parseUserName, v.listDerivedMembers(key)...)
 		if log.ProbeSequence = g.probeSequence; err != nil {
 			log.Error = err.Error()
 		}

@@ -1,0 +1,145 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/sim/plan"
+	"korvel.example/korvel/internal/sim/population"
+)
+
+const (
+	groupsPerTask = 64
+	// sampledGroupCount is the number of groups that each worker compares with the service's copy.
+	sampledGroupCount = 32
+)
+
+// populateNode writes the shards of a node of the local cluster.
+func (w *worker) populateNode(ctx context.Context, configPath string) error {
+	config, err := node.LoadConfig(configPath)
+	if err != nil {
+		return err
+	}
+	if w.derived == nil {
+		if w.derived, err = population.New(w.plan, config.SecretsDirectory); err != nil {
+			return err
+		}
+	}
+	defer w.printProgress("populated node %d", config.NodeID)
+	return w.derived.PopulateNode(ctx, config, func(shard.ID, int) {})
+}
+
+// derivePopulation replaces buildPopulation. It sends no request, so the cluster may start meanwhile.
+func (w *worker) derivePopulation(ctx context.Context) (err error) {
+	if w.derived == nil {
+		if w.derived, err = population.New(w.plan, w.SecretsDirectory); err != nil {
+			return err
+		}
+	}
+	w.printProgress("deriving population %s", w.derived.FormatID())
+	if err := runStep(ctx, w, "derive devices", 1, w.localUsers, w.deriveDevices); err != nil {
+		return err
+	}
+	// A task waits while a sibling's store is behind.
+	batches := slices.Collect(slices.Chunk(w.groups, groupsPerTask))
+	return runStep(ctx, w, "derive batches of groups", tasksPerCore, batches, func(ctx context.Context, groups []*plan.Group) error {
+		for _, group := range groups {
+			if err := w.deriveGroup(ctx, group); err != nil {
+				return fmt.Errorf("group %d: %w", group.ID, err)
+			}
+		}
+		return nil
+	})
+}
+
+// deriveDevices derives the devices of user that enrolUser and linkDevices would keep.
+func (w *worker) deriveDevices(_ context.Context, user int) error {
+	account, err := w.derived.DeriveAccount(user)
+	if err != nil {
+		return err
+	}
+	var siblings []*siblingDevice
+	if w.plan.IsRevoked(user) {
+		siblings, w.keyPackages[user] = w.findRevocation(user).siblings, account.GetLastResort()
+	}
+	for offset, d := range w.getDevices(user) {
+		if offset > 0 && !d.isOnline && !d.isReturning && !d.isStolen {
+			continue
+		}
+		imported, err := account.ImportDevice(offset, d.buildConfig())
+		if err != nil {
+			return err
+		}
+		d.setDevice(imported)
+	}
+	for _, s := range siblings {
+		config, err := w.findRevocation(user).createStore(s)
+		if err != nil {
+			return err
+		}
+		imported, err := account.ImportDevice(s.index-w.plan.Users[user].FirstDevice, config)
+		if err != nil {
+			return err
+		}
+		s.setDevice(imported)
+		s.privateKey = s.PrivateKey()
+	}
+	return nil
+}
+
+func (w *worker) deriveGroup(ctx context.Context, planned *plan.Group) (err error) {
+	var group *population.Group
+	for index, user := range planned.Members {
+		if !w.isLocal(int(user)) {
+			continue
+		}
+		for _, d := range w.getDevices(int(user)) {
+			// Any other device only sends the probes of the groups that it owns.
+			followsAllGroups := d.isOnline || d.isReturning || w.plan.IsRevoked(d.user)
+			if d.Device == nil || !followsAllGroups && (index > 0 || !w.hasRevokedMember(planned)) {
+				continue
+			}
+			if group == nil {
+				if group, err = w.derived.DeriveGroup(planned); err != nil {
+					return err
+				}
+			}
+			if err := group.AddToDevice(ctx, d.Device, index); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// verifySample has some devices validate the service's copy of a group. No member may commit meanwhile.
+func (w *worker) verifySample(ctx context.Context) error {
+	devices, random := w.listDevices(func(d *simulatedDevice) bool { return d.isOnline || d.isStolen }), w.plan.NewRandom("sample", w.WorkerIndex)
+	random.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
+	sample := devices[:min(len(devices), sampledGroupCount)]
+	return runStep(ctx, w, "validate sampled groups", tasksPerCore, sample, func(ctx context.Context, d *simulatedDevice) error {
+		groups := d.ListGroups()
+		if len(groups) == 0 {
+			return nil
+		}
+		d.Connect()
+		if err := d.VerifyImportedGroup(ctx, groups[d.index%len(groups)]); err != nil {
+			return errors.Join(fmt.Errorf("the cluster does not hold population %s of device %d", w.derived.FormatID(), d.index), err)
+		}
+		return nil
+	})
+}
+
+// listDerivedMembers returns the users with which a derived group starts, or nil for any other group.
+func (w *worker) listDerivedMembers(group uint64) (users []string) {
+	if planned := w.plan.FindGroup(group); planned != nil && w.DerivesPopulation {
+		for _, user := range planned.Members {
+			users = append(users, w.formatUserName(int(user)))
+		}
+	}
+	return users
+}
