@@ -44,7 +44,8 @@ The short runs had hidden that Pebble copies the bodies once 100 blob files over
 `batched-index` did not grow as we had expected: it is still about 4 µs per replica, or 0.5 of the 4.0
 cores at 40,000 messages/s. That would just reach half of NATS's cores in that benchmark. But with real
 traffic (25,000 users on three nodes), all flushes and compactions together took 4.4% of a node's CPU.
-So bodies stay in Pebble, and the segment layouts stay prototypes.
+So bodies stay in Pebble, and the segment layouts stay prototypes. `segments.md` later moved old
+records out of Pebble, to shorten rebuilds.
 
 Cheaper changes, in `benchmarks/throughput` at saturation on three one-core nodes, alternating runs of 14 s:
 

@@ -66,12 +66,14 @@ func (c *testCluster) listFiles(id shard.NodeID, pattern string) (paths []string
 
 // storeUnreadValues writes values that no request reads, until the log has been truncated.
 func (c *testCluster) storeUnreadValues() {
-	for index := range 100 {
-		payload := append([]byte{ledgerValuePrefix, byte(index)}, make([]byte, 8<<10)...)
-		_, err := c.gateway.Router().Call(c.t.Context(), accountShard, ledgerAppend, payload)
-		requireNoError(c.t, err)
-	}
-	waitUntil(c.t, "a truncated log on every node", func() (bool, any) {
+	writeCount := 0
+	// A node that caught up by a snapshot has no blob file, so the values are written again until it has.
+	waitUntil(c.t, "a truncated log and a blob file on every node", func() (bool, any) {
+		for limit := max(100, writeCount+5); writeCount < limit; writeCount++ {
+			payload := append([]byte{ledgerValuePrefix, byte(writeCount % 100)}, make([]byte, 8<<10)...)
+			_, err := c.gateway.Router().Call(c.t.Context(), accountShard, ledgerAppend, payload)
+			requireNoError(c.t, err)
+		}
 		return !slices.ContainsFunc(firstNodes, func(id shard.NodeID) bool {
 			return len(c.listFiles(id, "log/0000000000000010.wal")) > 0 || len(c.listFiles(id, "state/*.blob")) == 0
 		}), nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -158,6 +159,26 @@ func TestRemovalIsLearnedWithoutALeaderAndKeptUntilAllVotersKnow(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestLostReadIndexIsRepeatedAndAnOldAnswerConfirmsNothing(t *testing.T) {
+	host, service := startTestHost(t, vfs.NewMem(), t.TempDir(), testVoters)
+	_ = host.runOnLoop(func() error {
+		r := host.getReplicas()[soleVoterShard]
+		l := r.leadership.Load()
+		oldAnswer := raft.ReadState{RequestCtx: l.encodeReadContext()}
+		l.unconfirmed, l.readRound = []func(error){func(error) {}}, l.readRound+1 // a request that Raft has lost
+		r.advanceReads([]raft.ReadState{oldAnswer})
+		if len(l.unconfirmed) == 0 {
+			t.Error("the answer to an earlier request confirmed a read")
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := service.ReadBarrier(ctx); err != nil {
+		t.Errorf("a read behind the lost request returned %v", err)
+	}
 }
 
 func TestOverlappingReadBarriersLeaveTheReplicaSchedulable(t *testing.T) {
