@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,7 +20,9 @@ import (
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
+	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/sibling"
+	"korvel.example/korvel/internal/sim/workload"
 )
 
 // floodPopulation is a user with a laptop and a closed phone, and colleagues who are all offline.
@@ -41,7 +43,7 @@ func (p *floodPopulation) requireNoError(err error) {
 }
 
 // BenchmarkRevocationAfterFlood times P3 on a phone after a thief has spent a full quota and a day's refill.
-// Run it with -benchtime 1x.
+// No other member is online to commit for the phone. Run it with -benchtime 1x.
 func BenchmarkRevocationAfterFlood(b *testing.B) {
 	for _, groupCount := range []int{150, 3000} {
 		// With a size of 0 the thief does nothing.
@@ -57,17 +59,17 @@ func BenchmarkRevocationAfterFlood(b *testing.B) {
 	}
 }
 
-// drawGroupSize follows the sizes of a revoked user's groups in workloads/phones.toml. The mean is about 190.
-func drawGroupSize(random *rand.Rand) int {
-	percentile := random.IntN(100)
-	for _, class := range []struct{ percent, low, high float64 }{
-		{11, 2, 3}, {14, 3, 11}, {31, 11, 61}, {33, 61, 401}, {11, 401, 2001},
-	} {
-		if percentile -= int(class.percent); percentile < 0 {
-			return int(class.low * math.Pow(class.high/class.low, random.Float64()))
-		}
+// listGroupSizes returns those of a revoked user with groupCount groups in workloads/phones.toml.
+func (p *floodPopulation) listGroupSizes(groupCount int) (sizes []int) {
+	phones, err := workload.Load("../../workloads/phones.toml")
+	p.requireNoError(err)
+	planned := plan.New(phones)
+	planned.BuildGroups(planned.Organizations[0])
+	index := slices.IndexFunc(planned.Revocations, func(revocation plan.Revocation) bool { return revocation.GroupCount == groupCount })
+	for _, id := range planned.Revocations[index].Groups {
+		sizes = append(sizes, len(planned.FindGroup(uint64(id)).Members))
 	}
-	panic("the percentages sum to less than 100")
+	return sizes
 }
 
 func buildFloodPopulation(b *testing.B, groupCount int) *floodPopulation {
@@ -87,7 +89,8 @@ func buildFloodPopulation(b *testing.B, groupCount int) *floodPopulation {
 	p.requireNoError(err)
 	p.laptop, err = enrolUser("owner")
 	p.requireNoError(err)
-	p.keyPackages = make([]*deviceengine.KeyPackage, 2000)
+	sizes := p.listGroupSizes(groupCount)
+	p.keyPackages = make([]*deviceengine.KeyPackage, slices.Max(sizes))
 	p.requireNoError(fixture.RunParallel(ctx, len(p.keyPackages), func(ctx context.Context, index int) error {
 		colleague, err := enrolUser(fmt.Sprint("colleague-", index))
 		if err != nil {
@@ -112,7 +115,7 @@ func buildFloodPopulation(b *testing.B, groupCount int) *floodPopulation {
 	p.requireNoError(fixture.RunParallel(ctx, groupCount, func(ctx context.Context, index int) error {
 		owner, err := creator.ClaimKeyPackage(ctx, "owner")
 		if err == nil {
-			p.groups[index], err = p.createGroup(creator, drawGroupSize(rand.New(rand.NewPCG(1, uint64(index))))-2, owner)
+			p.groups[index], err = p.createGroup(creator, sizes[index]-2, owner)
 		}
 		if err != nil {
 			return err
