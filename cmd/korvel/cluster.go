@@ -33,6 +33,7 @@ func newClusterCommand() *cobra.Command {
 
 func newClusterCreateCommand() *cobra.Command {
 	template := node.Config{DataDirectory: "/var/lib/korvel", RuntimeDirectory: "/run/korvel"}
+	var isLoadTest bool
 	command := &cobra.Command{
 		Use:     "create DIRECTORY HOST[:PORT][@ZONE]...",
 		Short:   "Write the secrets of a new cluster and the files of its nodes",
@@ -46,6 +47,9 @@ func newClusterCreateCommand() *cobra.Command {
 					return err
 				}
 				hosts = append(hosts, host)
+			}
+			if isLoadTest {
+				template.Quotas = node.LoadTestQuotas
 			}
 			if template.SignIn.AllowDevelopmentIssuer {
 				template.SignIn.OrganizationClaim = signin.DevelopmentOrganizationClaim
@@ -66,6 +70,7 @@ func newClusterCreateCommand() *cobra.Command {
 	flags.StringSliceVar(&template.SignIn.RequiredACR, "required-acr", nil, "accepted authentication levels, which clients request")
 	flags.StringVar(&template.SignIn.ACRClaim, "acr-claim", "", `claim that holds the level: "acr" (default), or "acrs" for Entra ID`)
 	flags.BoolVar(&template.SignIn.AllowDevelopmentIssuer, "allow-development-issuer", false, "for load tests only: accept tokens of the development issuer, which checks no password")
+	addLoadTestFlag(command, &isLoadTest)
 	flags.IntVar(&template.Cluster.AccountShards, "account-shards", 0, "number of account shards, which cannot change (default 8)")
 	flags.IntVar(&template.Cluster.GroupShards, "group-shards", 0, "number of group shards, which cannot change (default 16)")
 	flags.IntVar(&template.Cluster.ReplicationFactor, "replication-factor", 0, "replicas of each shard (default 3)")

@@ -11,11 +11,13 @@ import (
 
 func newDevCommand() *cobra.Command {
 	var options localcluster.Options
+	var isLoadTest bool
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local cluster and a development sign-in issuer until interrupted",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			options.UseDefaultQuotas = !isLoadTest
 			cluster, err := localcluster.Start(command.Context(), options)
 			if err != nil {
 				return err
@@ -33,6 +35,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.GatewayCount, "gateways", 0, "number of additional gateway-only nodes")
 	flags.IntVar(&options.ClientPort, "port", 0, "client port of the first node; the others follow it (default: free ports)")
 	flags.StringVar(&options.Directory, "directory", "", "keep data, keys and logs in this directory and reuse them (default: temporary)")
+	addLoadTestFlag(command, &isLoadTest)
 	return command
 }
 

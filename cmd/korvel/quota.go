@@ -44,3 +44,7 @@ func newQuotaCommand() *cobra.Command {
 	}
 	return command
 }
+
+func addLoadTestFlag(command *cobra.Command, isLoadTest *bool) {
+	command.Flags().BoolVar(isLoadTest, "load-test-quotas", false, "raise every user's quotas, so that few users can generate a large load")
+}

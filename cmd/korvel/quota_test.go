@@ -9,13 +9,10 @@ import (
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/node"
 )
 
-func TestQuotaCommandRaisesOneUsersQuota(t *testing.T) {
-	f, err := fixture.Start(t.Context(), localcluster.Options{NodeCount: 1, Configure: func(config *node.Config) {
-		config.Quotas.MembershipsPerDay = 5
-	}})
+func TestQuotaCommandChangesOneUsersQuota(t *testing.T) {
+	f, err := fixture.Start(t.Context(), localcluster.Options{NodeCount: 1, UseDefaultQuotas: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,10 +25,11 @@ func TestQuotaCommandRaisesOneUsersQuota(t *testing.T) {
 		arguments, expectedOutput string
 		expectedCreationError     error
 	}{
-		{"nobody --memberships-per-day 100", `user "nobody" has no account`, deviceengine.ErrQuotaExceeded},
-		{"provisioner --memberships-per-day 100", "memberships: 100 a day, 100 available", nil},
-		{"provisioner", "memberships: 100 a day, 90 available", nil},
-		{"provisioner --memberships-per-day 0", "memberships: 5 a day, 5 available", deviceengine.ErrQuotaExceeded},
+		{"nobody --memberships-per-day 5", `user "nobody" has no account`, nil},
+		{"provisioner", "bytes: 268435456 a day", nil},
+		{"provisioner --memberships-per-day 15", "memberships: 15 a day, 15 available", nil},
+		{"provisioner", "memberships: 15 a day, 5 available", deviceengine.ErrQuotaExceeded},
+		{"provisioner --memberships-per-day 0", "memberships: 10000 a day, 10000 available", nil},
 	} {
 		root, output := newRootCommand(), &strings.Builder{}
 		root.SetOut(output)

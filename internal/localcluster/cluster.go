@@ -43,6 +43,8 @@ type Options struct {
 	ClientPort int
 	// Environment holds additional NAME=VALUE variables for the node processes.
 	Environment []string
+	// UseDefaultQuotas replaces node.LoadTestQuotas by the quotas of a production cluster.
+	UseDefaultQuotas bool
 	// Configure edits the configuration of each node.
 	Configure func(*node.Config)
 	// PrepareNode is called for each of the first nodes, before any of them starts.

@@ -111,6 +111,9 @@ func (n *Node) buildConfig() (*node.Config, error) {
 			config.Cluster.AddressOverrides = append(config.Cluster.AddressOverrides, node.Member{ID: other.ID, Address: address})
 		}
 	}
+	if !c.options.UseDefaultQuotas {
+		config.Quotas = node.LoadTestQuotas
+	}
 	if c.options.Configure != nil {
 		c.options.Configure(config)
 	}

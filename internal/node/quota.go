@@ -7,9 +7,8 @@ import (
 	"korvel.example/korvel/internal/servicepb"
 )
 
-// developmentQuotaFactor raises the defaults of a cluster that trusts the development issuer. Anybody can
-// create users there, and load tests build large populations from few of them.
-const developmentQuotaFactor = 1_000_000
+// LoadTestQuotas lets few users build a large population and send all its traffic. Usage is still charged.
+var LoadTestQuotas = QuotaConfig{BytesPerDay: 1e15, MembershipsPerDay: 1e10}
 
 // QuotaConfig holds the quotas of the users who have none of their own.
 type QuotaConfig struct {
@@ -18,12 +17,8 @@ type QuotaConfig struct {
 }
 
 func (c *Config) buildDefaultQuota() *servicepb.Quota {
-	factor := int64(1)
-	if c.SignIn.AllowDevelopmentIssuer {
-		factor = developmentQuotaFactor
-	}
 	return &servicepb.Quota{
-		BytesPerDay:       uint64(cmp.Or(c.Quotas.BytesPerDay, factor*account.DefaultBytesPerDay)),
-		MembershipsPerDay: uint64(cmp.Or(c.Quotas.MembershipsPerDay, factor*account.DefaultMembershipsPerDay)),
+		BytesPerDay:       uint64(cmp.Or(c.Quotas.BytesPerDay, account.DefaultBytesPerDay)),
+		MembershipsPerDay: uint64(cmp.Or(c.Quotas.MembershipsPerDay, account.DefaultMembershipsPerDay)),
 	}
 }
