@@ -32,7 +32,7 @@ type Config struct {
 	// replaces it if it is not among its user's home gateways; see Client.GetPreferredAddress.
 	PreferredAddress string
 	// RebalancePeriod (default 2 minutes) bounds the random time after which a client on another node
-	// tries to return to its preferred one. Calls in flight finish on the node that they were sent to.
+	// tries to return to its preferred one. Calls in flight have 2 s to finish on the previous node.
 	RebalancePeriod time.Duration
 	// TLS verifies the nodes. Nil uses the system's roots. NextProtos is ignored.
 	TLS *tls.Config

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/internal/backoff"
@@ -13,8 +14,11 @@ import (
 )
 
 const (
-	// drainTimeout exceeds the time for which a node holds a long poll.
-	drainTimeout      = time.Minute
+	// drainTimeout is short, because the previous node keeps pushing, and may be the overloaded one.
+	drainTimeout = 2 * time.Second
+	// A client skips up to maxSkippedNodes that send nothing within firstByteTimeout and two round trips.
+	firstByteTimeout  = 400 * time.Millisecond
+	maxSkippedNodes   = 2
 	drainPollInterval = 250 * time.Millisecond
 )
 
@@ -55,16 +59,36 @@ func newConnection(ctx context.Context) *connection {
 func (c *connection) open(config Config, nodes *dialer, timeout time.Duration) error {
 	timer := time.AfterFunc(timeout, func() { c.cancel(errReadTimeout) })
 	defer timer.Stop()
-	dialed := nodes.dialNextNode(c.ctx)
-	err := dialed.err
-	if c.address = dialed.address; err == nil {
-		context.AfterFunc(c.ctx, func() { _ = dialed.socket.Close() })
-		err = c.openStream(config, monitoredSocket{dialed.socket, &c.health})
+	isSilent, err := true, error(nil)
+	for skippedCount := 0; isSilent; skippedCount++ {
+		// After a timeout, the cause may be the client's link or the nodes' queues of handshakes.
+		maySkip := timeout == minReadTimeout && skippedCount < min(maxSkippedNodes, len(nodes.addresses)-1)
+		isSilent, err = c.connectToNextNode(config, nodes, maySkip)
 	}
 	if err != nil {
 		c.cancel(err)
 	}
 	return context.Cause(c.ctx)
+}
+
+// connectToNextNode may skip a node whose kernel accepts the connection while its process is silent.
+func (c *connection) connectToNextNode(config Config, nodes *dialer, maySkip bool) (isSilent bool, _ error) {
+	start := time.Now()
+	dialed := nodes.dialNextNode(c.ctx)
+	if c.address = dialed.address; dialed.err != nil {
+		return false, dialed.err
+	}
+	context.AfterFunc(c.ctx, func() { _ = dialed.socket.Close() })
+	var isSkipped atomic.Bool
+	timer := time.AfterFunc(firstByteTimeout+2*time.Since(start), func() {
+		if maySkip && c.health.getLastReadTime() == 0 {
+			isSkipped.Store(true)
+			_ = dialed.socket.Close()
+		}
+	})
+	defer timer.Stop()
+	err := c.openStream(config, monitoredSocket{dialed.socket, &c.health})
+	return isSkipped.Load(), err
 }
 
 func (c *connection) openStream(config Config, socket net.Conn) (err error) {

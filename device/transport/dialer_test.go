@@ -64,3 +64,19 @@ func TestClientLeavesIsolatedNodeUnlessAllAreIsolated(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeThatAcceptsAndStaysSilentIsSkipped(t *testing.T) {
+	config := startFakeNode(t, fakeNode{})
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	config.PreferredAddress = silent.Addr().String()
+	config.Addresses = append(config.Addresses, config.PreferredAddress)
+	conn := newConnection(t.Context())
+	err = conn.open(config, newDialer(config), minReadTimeout)
+	if conn.address == config.PreferredAddress {
+		t.Fatalf("the client waited for the silent node; error %v", err)
+	}
+}

@@ -106,7 +106,9 @@ type monitoredSocket struct {
 
 func (s monitoredSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
-	s.health.recordRead()
+	if count > 0 {
+		s.health.recordRead()
+	}
 	return count, err
 }
 

@@ -148,7 +148,7 @@ func (r *route) checkCalls() {
 			delete(r.calls, c)
 			expired = append(expired, c)
 		}
-		hasSlowCall = hasSlowCall || c.ageTicks > 1
+		hasSlowCall = hasSlowCall || c.ageTicks > 1 && r.silentTicks > 2
 	}
 	r.mutex.Unlock()
 	for _, c := range expired {

@@ -146,6 +146,7 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 		return
 	}
 	caller := s.BuildCaller()
+	caller.IsDelayed = c.ticket.GetAge() > flowcontrol.StaleAge
 	if c.kind.destination == destinationClaimedAccount {
 		caller.Organization = s.GetOrganization()
 	}

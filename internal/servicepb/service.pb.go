@@ -84,7 +84,9 @@ type Caller struct {
 	// Set instead of device_key when an administrator acts on user.
 	Administrator string `protobuf:"bytes,4,opt,name=administrator,proto3" json:"administrator,omitempty"`
 	// That of the administrator, or of a user who claims a KeyPackage. Empty for the service itself.
-	Organization  string `protobuf:"bytes,10,opt,name=organization,proto3" json:"organization,omitempty"`
+	Organization string `protobuf:"bytes,10,opt,name=organization,proto3" json:"organization,omitempty"`
+	// The request waited so long in the gateway that the device has probably advanced beyond its cursor.
+	IsDelayed     bool `protobuf:"varint,15,opt,name=is_delayed,json=isDelayed,proto3" json:"is_delayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *Caller) GetOrganization() string {
 		return x.Organization
 	}
 	return ""
+}
+
+func (x *Caller) GetIsDelayed() bool {
+	if x != nil {
+		return x.IsDelayed
+	}
+	return false
 }
 
 type DeviceRequest struct {
@@ -1567,7 +1576,7 @@ var File_internal_servicepb_service_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\n" +
-	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1einternal/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xb0\x01\n" +
+	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1einternal/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xcf\x01\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -1575,7 +1584,9 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12$\n" +
 	"\radministrator\x18\x04 \x01(\tR\radministrator\x12\"\n" +
 	"\forganization\x18\n" +
-	" \x01(\tR\forganization\"m\n" +
+	" \x01(\tR\forganization\x12\x1d\n" +
+	"\n" +
+	"is_delayed\x18\x0f \x01(\bR\tisDelayed\"m\n" +
 	"\rDeviceRequest\x12.\n" +
 	"\x06caller\x18\x01 \x01(\v2\x16.korvel.service.CallerR\x06caller\x12,\n" +
 	"\arequest\x18\x02 \x01(\v2\x12.korvel.v1.RequestR\arequest\"s\n" +

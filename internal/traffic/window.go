@@ -29,6 +29,9 @@ type WindowPolicy struct {
 	// MaxForeignDelay, unless it is zero, is the base delay beyond which the base rises only slowly. A full
 	// network queue drops packets instead of growing, so a base as long as that queue would hide it.
 	MaxForeignDelay time.Duration
+	// HasVariableDelay means that samples differ for other reasons than the queue, as requests do. A
+	// small part of them within the target then shows that it is short.
+	HasVariableDelay bool
 }
 
 // Sample is the measurement of one probe or request.
@@ -77,11 +80,14 @@ func (w *Window) GetSize() int64 { return w.size }
 
 // AddSample adapts the size.
 func (w *Window) AddSample(sample Sample) {
-	w.baseDelay = min(w.baseDelay, sample.Delay)
+	if w.baseDelay == math.MaxInt64 || !w.policy.HasVariableDelay {
+		w.baseDelay = min(w.baseDelay, sample.Delay)
+	}
+	w.baseDelay -= max(0, w.baseDelay-sample.Delay) / baseDelayDivisor
 	if sample.SendTime < w.decreaseTime {
 		return
 	}
-	delay := sample.Delay - w.baseDelay
+	delay := max(0, sample.Delay-w.baseDelay)
 	roundTrip := max(sample.ReplyTime-sample.SendTime, delay, time.Microsecond)
 	target := max(w.policy.TargetDelay, (roundTrip-delay)/roundTripTargetDivisor)
 	interval := &w.interval
@@ -95,7 +101,7 @@ func (w *Window) AddSample(sample Sample) {
 	interval.minDelay = min(interval.minDelay, delay)
 	interval.maxInFlight = max(interval.maxInFlight, sample.InFlight)
 	interval.idealSizeSum += int64(min(1, float64(roundTrip-delay+target)/float64(roundTrip)) * float64(sample.InFlight))
-	if w.cautiousIntervalCount == 0 && delay <= target/2 && 2*interval.shortCount > interval.sampleCount {
+	if w.cautiousIntervalCount == 0 && delay <= target/2 && w.getShortFraction() > 0.5 {
 		w.size = min(max(w.size, 2*sample.InFlight), 2*w.size, w.policy.MaxSize)
 	}
 	if interval.sampleCount >= minIntervalSamples && sample.ReplyTime >= interval.endTime {
@@ -103,13 +109,22 @@ func (w *Window) AddSample(sample Sample) {
 	}
 }
 
+func (w *Window) getShortFraction() float64 {
+	const variableDelayFactor = 4
+	fraction := float64(w.interval.shortCount) / float64(w.interval.sampleCount)
+	if w.policy.HasVariableDelay {
+		return min(1, variableDelayFactor*fraction)
+	}
+	return fraction
+}
+
 func (w *Window) finishInterval(now time.Duration) {
-	switch interval := w.interval; {
-	case 2*interval.shortCount >= interval.sampleCount:
+	switch interval, shortFraction := w.interval, w.getShortFraction(); {
+	case shortFraction >= 0.5:
 		w.cautiousIntervalCount = max(0, w.cautiousIntervalCount-1)
 		usedSize := min(w.size, interval.maxInFlight)
-		w.size = min(max(w.size, usedSize+usedSize*interval.shortCount/interval.sampleCount/4), w.policy.MaxSize)
-	case 4*interval.shortCount >= interval.sampleCount:
+		w.size = min(max(w.size, usedSize+int64(float64(usedSize)*shortFraction/4)), w.policy.MaxSize)
+	case shortFraction >= 0.25:
 	case w.size == w.policy.MinSize:
 		limit := max(cmp.Or(w.policy.MaxForeignDelay, math.MaxInt64), w.baseDelay+slowBaseDelayStep)
 		w.baseDelay = min(w.baseDelay+interval.minDelay/baseDelayDivisor, limit)

@@ -51,6 +51,7 @@ func NewController(config Config) *Controller {
 	for _, id := range config.Layout.ListShards(shard.KindAccount, shard.KindGroup) {
 		c.windows[id] = new([windowKindCount]window)
 		for kind := range windowKindCount {
+			c.windows[id][kind].prefersNewest = policies[kind].appendsRecord
 			c.windows[id][kind].limit = traffic.NewWindow(buildWindowPolicy(policies[kind], config))
 		}
 	}
@@ -61,7 +62,7 @@ func buildWindowPolicy(p policy, config Config) traffic.WindowPolicy {
 	const initialSize = InitialWindowCount * RequestOverheadBytes
 	return traffic.WindowPolicy{
 		TargetDelay: p.targetDelay, MinSize: p.minWindowCount * RequestOverheadBytes,
-		InitialSize: initialSize, MaxSize: max(initialSize, config.MaxBytes/shardDivisor),
+		InitialSize: initialSize, MaxSize: max(initialSize, config.MaxBytes/shardDivisor), HasVariableDelay: true,
 	}
 }
 
@@ -71,7 +72,7 @@ func (c *Controller) Run(ctx context.Context) {
 		now, isBehind := traffic.ReadClock(), c.pushLag.measureClusterLag() > maxPushLag
 		for _, windows := range c.windows {
 			for kind := range windows {
-				if policies[kind].causesPushes {
+				if policies[kind].appendsRecord {
 					windows[kind].setPaused(isBehind, now)
 				}
 				for _, ticket := range windows[kind].takeExpiredTickets(now) {

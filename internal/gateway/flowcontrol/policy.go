@@ -56,8 +56,9 @@ type policy struct {
 	// minWindowCount is the minimum size of a window, in small requests. It is higher for those that may
 	// wait for others of their own group or account.
 	minWindowCount int64
-	// causesPushes makes a request wait while the cluster is more than maxPushLag behind with its pushes.
-	causesPushes bool
+	// appendsRecord marks a request that causes pushes, and so waits while they lag by over maxPushLag.
+	// Later commits invalidate it, so the newest goes first once the oldest has waited for StaleAge.
+	appendsRecord bool
 }
 
 const second, millisecond = time.Second, time.Millisecond
@@ -80,6 +81,8 @@ const (
 	RequestOverheadBytes = 4 << 10
 	// RetryDelay is how long a refused device stays away.
 	RetryDelay = time.Second
+	// StaleAge is the wait after which a message or commit may have lost its epoch.
+	StaleAge = time.Second
 	// InitialWindowCount is the first size of a window, in small requests.
 	InitialWindowCount = 32
 
@@ -87,7 +90,9 @@ const (
 	// A session or group that has fairShareBytes in flight waits fairSharePenalty longer than others.
 	fairShareBytes   = 8 * RequestOverheadBytes
 	fairSharePenalty = 500 * time.Millisecond
-	maxPushLag       = time.Second
+	// While the newest requests go first, the oldest still gets one start in oldestShareDivisor.
+	oldestShareDivisor = 4
+	maxPushLag         = time.Second
 	// controlInterval is the resolution of the push lag and of the deadlines of waiting requests.
 	controlInterval = 100 * time.Millisecond
 )

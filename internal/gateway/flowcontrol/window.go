@@ -12,12 +12,14 @@ import (
 type window struct {
 	// admittedBytes includes the requests that wait.
 	admittedBytes atomic.Int64
+	prefersNewest bool
 
 	mutex    sync.Mutex
 	limit    traffic.Window
 	inFlight int64
 	// queues[1] holds the requests of sessions and groups above their fair share.
 	queues                  [2][]*Ticket
+	dequeueCount            uint
 	isDispatching, isPaused bool
 }
 
@@ -59,7 +61,7 @@ func (w *window) finishTicket(t *Ticket, isServed bool) {
 func (w *window) setPaused(isPaused bool, now time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if isPaused {
+	if isPaused && !w.isPaused {
 		w.limit.HalveSize(now)
 	}
 	w.isPaused = isPaused
@@ -95,14 +97,31 @@ func (w *window) takeTicket() (t *Ticket) {
 	if !w.isDispatching {
 		return nil
 	}
+	now := traffic.ReadClock()
+	t = w.dequeueTicket(now)
+	if now < t.deadline {
+		w.startTicket(t, now)
+	}
+	return t
+}
+
+// dequeueTicket avoids the state in which every request waits so long that the leader refuses it.
+func (w *window) dequeueTicket(now time.Duration) (t *Ticket) {
 	queue, heavy := &w.queues[0], &w.queues[1]
+	isStale := func(queue []*Ticket) bool { return len(queue) > 0 && now-queue[0].arrivalTime > StaleAge }
+	w.dequeueCount++
+	if w.prefersNewest && w.dequeueCount%oldestShareDivisor != 0 && (isStale(*queue) || isStale(*heavy)) {
+		last, heavyLast := len(*queue)-1, len(*heavy)-1
+		if last < 0 || heavyLast >= 0 && (*heavy)[heavyLast].arrivalTime-fairSharePenalty > (*queue)[last].arrivalTime {
+			queue, last = heavy, heavyLast
+		}
+		t, (*queue)[last], *queue = (*queue)[last], nil, (*queue)[:last]
+		return t
+	}
 	if len(*queue) == 0 || len(*heavy) > 0 && (*heavy)[0].arrivalTime+fairSharePenalty < (*queue)[0].arrivalTime {
 		queue = heavy
 	}
 	t, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]
-	if now := traffic.ReadClock(); now < t.deadline {
-		w.startTicket(t, now)
-	}
 	return t
 }
 

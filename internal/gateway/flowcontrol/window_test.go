@@ -1,6 +1,7 @@
 package flowcontrol
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,19 +18,24 @@ type recordedRequest struct {
 func (r *recordedRequest) StartRequest()  { r.isStarted.Store(true) }
 func (r *recordedRequest) ExpireRequest() { r.isExpired.Store(true) }
 
+// fillWindow returns a function that submits a request to a full window, and one of its active requests.
+func fillWindow(kind Kind) (submit func(timeout time.Duration) *recordedRequest, active *recordedRequest) {
+	controller := NewController(Config{Layout: modelLayout, MaxBytes: 256 << 20})
+	submit = func(timeout time.Duration) *recordedRequest {
+		r := new(recordedRequest)
+		controller.Admit(&r.Ticket, Request{Kind: kind, Session: new(Usage), Shard: shard.NewID(shard.KindGroup, 0), Timeout: timeout})
+		r.Submit(r)
+		return r
+	}
+	for range InitialWindowCount {
+		active = submit(0)
+	}
+	return submit, active
+}
+
 func TestRequestDoesNotStartAfterItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller := NewController(Config{Layout: modelLayout, MaxBytes: 256 << 20})
-		submit := func(timeout time.Duration) *recordedRequest {
-			r := new(recordedRequest)
-			controller.Admit(&r.Ticket, Request{Session: new(Usage), Shard: shard.NewID(shard.KindGroup, 0), Timeout: timeout})
-			r.Submit(r)
-			return r
-		}
-		var active *recordedRequest
-		for range InitialWindowCount {
-			active = submit(0)
-		}
+		submit, active := fillWindow(Write)
 		short, long := submit(time.Second), submit(2*time.Second)
 		time.Sleep(time.Second)
 		active.Release(false)
@@ -39,3 +45,45 @@ func TestRequestDoesNotStartAfterItsTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestNewestMessageStartsFirstOnlyBehindStaleOnes(t *testing.T) {
+	for age, expectsNewest := range map[time.Duration]bool{StaleAge / 2: false, 2 * StaleAge: true} {
+		synctest.Test(t, func(t *testing.T) {
+			submit, active := fillWindow(Message)
+			oldest := submit(0)
+			time.Sleep(age)
+			newest := submit(0)
+			active.Release(false)
+			synctest.Wait()
+			if newest.isStarted.Load() != expectsNewest || oldest.isStarted.Load() == expectsNewest {
+				t.Errorf("after %v, the newest message started: %t", age, newest.isStarted.Load())
+			}
+		})
+	}
+}
+
+// The shard has unlimited capacity, and a disk whose syncs take 10 to 210 ms.
+func TestVariableLatencyDoesNotLimitThroughput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount, requestInterval = 6000, 5 * time.Millisecond
+		controller, random := NewController(Config{Layout: modelLayout, MaxBytes: 256 << 20}), rand.New(rand.NewPCG(1, 2))
+		for range requestCount {
+			r := &delayedRequest{latency: time.Duration(10+random.IntN(200)) * time.Millisecond}
+			controller.Admit(&r.Ticket, Request{Kind: Message, Session: new(Usage), Shard: shard.NewID(shard.KindGroup, 0)})
+			r.Submit(r)
+			time.Sleep(requestInterval)
+		}
+		if count := controller.CountBytes() / RequestOverheadBytes; count > int64(time.Second/requestInterval) {
+			t.Errorf("%d of %d requests are unanswered, expected those of at most 1 s", count, requestCount)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+type delayedRequest struct {
+	Ticket
+	latency time.Duration
+}
+
+func (r *delayedRequest) StartRequest()  { time.AfterFunc(r.latency, func() { r.Release(true) }) }
+func (r *delayedRequest) ExpireRequest() { r.Release(false) }

@@ -54,6 +54,7 @@ type messageCall struct {
 	id            group.ID
 	user          string
 	afterSequence uint64
+	isDelayed     bool
 	canEscrow     bool
 	commitPause   time.Duration
 	command       []byte
@@ -67,6 +68,7 @@ func (s *service) sendMessage(ctx context.Context, id group.ID, buffer *sendBuff
 	c := &messageCall{
 		service: s, ctx: ctx, id: id, user: user, afterSequence: request.AfterSequence, canEscrow: request.CanEscrow,
 		commitPause: time.Duration(request.CommitPauseMs) * time.Millisecond, command: command, reply: reply,
+		isDelayed: buffer.input.Caller.IsDelayed,
 	}
 	sendBuffers.Put(buffer)
 	switch {
@@ -161,7 +163,7 @@ func (c *messageCall) refuseMessage(err error) {
 	} else if refusal.Code == korvelv1.Error_WRONG_EPOCH && c.commitPause > 0 {
 		sender.pauseCommits(c.commitPause)
 	}
-	if isEpochRefusal(err) {
+	if isEpochRefusal(err) && (!c.isDelayed || refusal.Code == korvelv1.Error_GROUP_SEALED) {
 		refusal.Missed, _ = sender.fetchReplay(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true})
 	}
 	c.reply.sendResponse(servicepb.NewErrorResponse(refusal), nil)
