@@ -30,6 +30,22 @@ type TransferredGroup struct {
 	secrets *mls.MemberSecrets
 }
 
+// Marshal returns the encoding for the device's own store. It contains secrets.
+func (g *TransferredGroup) Marshal() []byte {
+	return (&Transfer{Groups: []*TransferredGroup{g}}).marshal()
+}
+
+// ParseTransferredGroup reverses TransferredGroup.Marshal.
+func ParseTransferredGroup(data []byte) (*TransferredGroup, error) {
+	transfer, err := parseTransfer(data, 0)
+	if err != nil {
+		return nil, err
+	} else if len(transfer.Groups) != 1 {
+		return nil, fmt.Errorf("%w: %d transferred groups, expected 1", ErrMalformed, len(transfer.Groups))
+	}
+	return transfer.Groups[0], nil
+}
+
 // BeginTransfer returns a snapshot of the epochs, credentials and KeyPackage
 // seeds. Call it before reading the groups to add: a secret that is consumed in
 // the snapshot is then already reflected in their state.

@@ -190,6 +190,9 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 	}
 	e, name := stateEncoder{transaction: t}, t.group.id.String()
 	e.changes = append(e.changes, encodeProgress(t.group.id, t.progress))
+	if t.status != statusNew && t.group.getView().status == statusNew {
+		e.changes = append(e.changes, store.Change{Key: transferPrefix + name})
+	}
 	if t.mls == nil {
 		e.deleteTree()
 		return append(e.changes, store.Change{Key: statePrefix + name}), nil

@@ -52,6 +52,9 @@ func (g *group) join(ctx context.Context) error {
 		return err
 	}
 	defer g.joinMutex.unlock()
+	if err := g.resumeImport(ctx); err != nil {
+		return err
+	}
 	view := g.getView()
 	if view.status == statusActive {
 		return nil

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/backoff"
-	"korvel.example/korvel/internal/deviceengine/storepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -133,6 +132,7 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 		if len(transferred.GroupID) != len(GroupID{}) || d.getOrAddGroup(GroupID(transferred.GroupID)).joinMutex.tryLock() != nil {
 			return fmt.Errorf("%w: invalid or repeated group ID %x", virtualclient.ErrMalformed, transferred.GroupID)
 		}
+		d.findGroup(GroupID(transferred.GroupID)).saveTransferredState(transferred)
 	}
 	if err := d.activate(transition, response.GetRecord(), sequence); err != nil {
 		return err
@@ -147,41 +147,6 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 		return err
 	}
 	return errors.Join(d.waitUntilResumed(ctx), d.writer.Flush(ctx))
-}
-
-// importState adopts a sibling's state of the group, with no commit. If its tree has expired, the
-// group stays inactive and resyncs.
-func (g *group) importState(ctx context.Context, transferred *virtualclient.TransferredGroup) error {
-	var cursor storepb.TransferredGroup
-	if err := errors.Join(cursor.UnmarshalVT(transferred.ApplicationData), g.device.writer.WaitForCapacity(ctx)); err != nil {
-		return err
-	}
-	var tree *mls.Tree
-	if transferred.Context != nil {
-		var err error
-		if tree, err = g.obtainTree(ctx, transferred.Context, nil); err != nil && !isUnusable(err) {
-			return err
-		}
-	}
-	return g.update(func(t *transaction) error {
-		if tree == nil {
-			if t.status, t.sequence = statusLost, cursor.Sequence; cursor.IsRemoved {
-				t.status = statusRemoved
-			}
-			return nil
-		}
-		imported, err := g.device.keyring.ImportGroup(transferred, tree)
-		if err == nil {
-			imported, err = imported.WithPastEpochs(cursor.PastEpochs)
-		}
-		if err == nil {
-			err = t.adoptJoin(&joinedState{Joined: virtualclient.Joined{Group: imported}, sequence: cursor.Sequence})
-		}
-		if err == nil {
-			err = t.addProposals(cursor.Proposals...)
-		}
-		return err
-	})
 }
 
 // ApproveLink adds the device that shows code, and transfers the state of every group to it.

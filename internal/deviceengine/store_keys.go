@@ -16,6 +16,7 @@ const (
 	deltaPrefix      = "delta/"
 	sentPrefix       = "sent/"
 	sentCleanupKey   = "sent-cleanup"
+	transferPrefix   = "transfer/"
 	inboxPrefix      = "inbox/"
 )
 
