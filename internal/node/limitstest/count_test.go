@@ -100,10 +100,16 @@ func TestReadableMemberships(t *testing.T) {
 	for range 9 {
 		joins = append(joins, requireValue(l.device.AddMembers(l.ctx, l.group, "member")))
 		requireValue(l.device.RemoveMembers(l.ctx, l.group, "member"))
+		requireValue(l.device.Send(l.ctx, l.group, []byte("outside the memberships")))
 	}
-	request := &korvelv1.Request{GroupId: l.group[:], Body: wrapBody(&korvelv1.FetchRequest{}).Body}
-	if first := requireValue(session.Call(l.ctx, request)).GetFetch().FirstSequence; first < joins[1].Sequence || first >= joins[2].Sequence {
-		t.Errorf("the first readable record is %d, expected one of the second of the memberships %v", first, joins)
+	var cursor uint64
+	for _, join := range joins {
+		request := &korvelv1.Request{GroupId: l.group[:], Body: wrapBody(&korvelv1.FetchRequest{AfterSequence: cursor}).Body}
+		records := requireValue(session.Call(l.ctx, request)).GetFetch().Records
+		cursor = join.Sequence + 1
+		if len(records) != 2 || records[0].Sequence != join.Sequence || records[1].Sequence != cursor {
+			t.Fatalf("the fetch returned %d records, expected only the Add at %d and its Remove", len(records), join.Sequence)
+		}
 	}
 }
 
