@@ -11,7 +11,7 @@ import (
 const (
 	controlInterval = 100 * time.Millisecond
 	// minIsolationDuration exceeds the time to dial a live peer.
-	minIsolationDuration = 500 * time.Millisecond
+	minIsolationDuration = 400 * time.Millisecond
 	// sheddingIntervalCount is the time in which a slow node tells all its clients to move, unless it recovers.
 	sheddingIntervalCount = int(4 * time.Second / controlInterval)
 )

@@ -24,7 +24,7 @@ const (
 	// Liveness is counted in monitor ticks, so a pause of this process does not
 	// count against its peers.
 	monitorInterval = 250 * time.Millisecond
-	pingTicks       = 2
+	pingTicks       = 1
 	timeoutTicks    = 12
 	idleTicks       = 240
 	// maxDriftPerPong exceeds the amount by which two clocks diverge between pongs.
