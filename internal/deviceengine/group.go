@@ -190,6 +190,8 @@ type group struct {
 	// refusalMutex lets one sender at a time wait for a seal's end or make a deposit. depositCount counts those.
 	refusalMutex contextMutex
 	depositCount atomic.Uint32
+	// removalsRepeatedAt is the cursor at which repeatLostRemovals last succeeded.
+	removalsRepeatedAt atomic.Uint64
 	// submittedLevels has a bit for each priority at which a job for the queue is waiting or running.
 	submittedLevels atomic.Uint32
 	// isOrdered reports that the latest refresh order contains the group. isRefreshing is set during a

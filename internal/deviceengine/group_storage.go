@@ -189,7 +189,7 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 		return nil, nil
 	}
 	e, name := stateEncoder{transaction: t}, t.group.id.String()
-	e.changes = append(e.changes, encodeProgress(t.group.id, t.progress))
+	e.changes = append(t.removalChanges, encodeProgress(t.group.id, t.progress))
 	if t.status != statusNew && t.group.getView().status == statusNew {
 		e.changes = append(e.changes, store.Change{Key: transferPrefix + name})
 	}

@@ -203,6 +203,8 @@ func (d *Device) findLinkRequest(ctx context.Context, code string) (*mls.KeyPack
 func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[GroupID]uint64) error {
 	if err := a.ensureCredential(ctx); err != nil {
 		return err
+	} else if err := a.device.writer.Flush(ctx); err != nil { // exportGroups reads from the store.
+		return err
 	}
 	a.mutex.Lock()
 	inner, transfer := a.inner, a.device.keyring.BeginTransfer()

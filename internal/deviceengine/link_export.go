@@ -19,7 +19,11 @@ const maxTransferBytes = 22 << 20
 func (d *Device) exportGroups(transfer *virtualclient.Transfer, minEpochs map[GroupID]uint64) (map[GroupID]int, error) {
 	pastEpochBytes := map[GroupID]int{}
 	for _, g := range d.getGroups() {
-		err := g.update(func(t *transaction) error {
+		seenRemovals, err := g.readSeenRemovals()
+		if err != nil {
+			return nil, err
+		}
+		err = g.update(func(t *transaction) error {
 			cursor := &storepb.TransferredGroup{Sequence: t.sequence, Proposals: t.proposals, IsRemoved: t.status == statusRemoved}
 			if t.status == statusActive {
 				cursor.PastEpochs = t.mls.MarshalPastEpochs(minEpochs[g.id])
@@ -27,6 +31,7 @@ func (d *Device) exportGroups(transfer *virtualclient.Transfer, minEpochs map[Gr
 			if len(cursor.PastEpochs) > 0 {
 				pastEpochBytes[g.id] = len(cursor.PastEpochs)
 			}
+			cursor.SeenRemovals = seenRemovals
 			encoded, err := cursor.MarshalVT()
 			if t.status == statusActive {
 				transfer.AddGroup(t.mls, encoded)

@@ -52,6 +52,9 @@ func (g *group) importState(ctx context.Context, transferred *virtualclient.Tran
 		}
 	}
 	return g.update(func(t *transaction) error {
+		for user, sequence := range cursor.SeenRemovals {
+			t.rememberRemoval(user, sequence)
+		}
 		if tree == nil {
 			if t.status, t.sequence = statusLost, cursor.Sequence; cursor.IsRemoved {
 				t.status = statusRemoved

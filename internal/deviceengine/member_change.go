@@ -90,6 +90,11 @@ func (t *transaction) reportMemberChanges(record *korvelv1.Record, summary *mls.
 	} else {
 		event.Changes = listMemberChanges(summary)
 	}
+	for index := 0; index < len(summary.Removed) && !summary.External; index++ { // The removals come first.
+		if change := event.Changes[index]; change.Kind == MemberRemoved {
+			t.rememberRemoval(change.User, record.Sequence)
+		}
+	}
 }
 
 // followPublicCommit reports the changes of a commit of the epoch public, whose secrets the device

@@ -28,3 +28,20 @@ func TestJoinFromAnUncertifiedRestoreIsRefused(t *testing.T) {
 		t.Fatalf("SyncGroup returned %v, expected the refusal of an uncertified restore", err)
 	}
 }
+
+func TestLinkTransfersSeenRemovals(t *testing.T) {
+	h := newHarness(t)
+	owner, member := h.enrolUser(), h.enrolUser()
+	h.requireSuccess(owner.RemoveMembers(h.ctx, h.createGroup(owner, member), member.User()))
+	var values []string
+	h.requireNoError(h.linkDevice(owner).Config.Store.Scan("removal/", func(key string, value []byte) error {
+		if strings.Contains(key, member.User()) {
+			t.Errorf("key %q reveals the user", key)
+		}
+		values = append(values, string(value))
+		return nil
+	}))
+	if len(values) != 1 || !strings.HasSuffix(values[0], member.User()) {
+		t.Fatalf("the new device has the removals %q, expected that of %s", values, member.User())
+	}
+}

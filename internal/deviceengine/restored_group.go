@@ -97,7 +97,9 @@ func (t *transaction) enterIncarnation(previous progress) {
 	if previous.status == statusNew {
 		return
 	}
-	start := korvelv1.ComputeIncarnationStart(korvelv1.GetIncarnation(t.sequence))
+	g, sequence := t.group, t.sequence
+	g.device.scheduleTask(&task{}, func(ctx context.Context) error { return g.repeatLostRemovals(ctx, sequence) })
+	start := korvelv1.ComputeIncarnationStart(korvelv1.GetIncarnation(sequence))
 	index := slices.IndexFunc(t.events, func(event Event) bool { return event.Sequence >= start })
 	if index < 0 {
 		index = len(t.events)

@@ -86,6 +86,9 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 			return Position{}, err
 		}
 		epoch := m.group.getView().epoch
+		if err := m.group.repeatLostRemovals(ctx, m.group.getView().sequence); err != nil {
+			return Position{}, err
+		}
 		position, err := m.attemptSend(ctx)
 		if hasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
 			if _, err := m.group.ensureRebuilt(ctx); err != nil {

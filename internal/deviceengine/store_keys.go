@@ -17,6 +17,7 @@ const (
 	sentPrefix       = "sent/"
 	sentCleanupKey   = "sent-cleanup"
 	transferPrefix   = "transfer/"
+	removalPrefix    = "removal/"
 	inboxPrefix      = "inbox/"
 )
 

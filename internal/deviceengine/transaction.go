@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/deviceengine/storepb"
 	"korvel.example/korvel/mls"
@@ -65,6 +66,8 @@ type transaction struct {
 	operations []*virtualclient.Operation
 	// restore is set if the transaction has applied a RESTORE record.
 	restore *korvelv1.Restore
+	// removalChanges holds the writes of rememberRemoval.
+	removalChanges []store.Change
 }
 
 // update runs change on a copy of the state. What change did is kept even if it returns an error.

@@ -412,3 +412,28 @@ func TestRestoreWithAnEvictedUser(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreWithATrustedLedgerThatLacksARemoval(t *testing.T) {
+	s := newRestoreScenario(t)
+	removed, readded := s.enrolUser("removed"), s.enrolUser("readded")
+	phone := s.linkDevice("phone")
+	s.createGroups(1, removed.User(), readded.User())
+	group := s.groups[0]
+	s.requireSuccess(s.colleague.RemoveMembers(s.ctx, group, readded.User()))
+	s.requireSuccess(s.colleague.AddMembers(s.ctx, group, readded.User()))
+	rollBack := s.createBackup()
+	s.requireSuccess(s.colleague.RemoveMembers(s.ctx, group, removed.User()))
+	s.closeWhenCurrent(phone)
+	s.requireNoError(errors.Join(s.laptop.Close(), s.colleague.Close()))
+	rollBack((*localcluster.Node).EraseLedger)
+	s.resumeShards(restore.Options{Policy: restore.TrustNewestCopy})
+
+	phone = s.openDevice("phone", phone.Config.Store)
+	s.waitForTexts(s.sendMessages(phone, group, "later", 1), readded)
+	s.waitUntil("the removed user is out again", func() bool {
+		return errors.Is(removed.SyncGroup(s.ctx, group), deviceengine.ErrNotMember)
+	})
+	if members, _ := phone.ListMembers(group); len(members) != 3 || slices.Contains(members, removed.User()) {
+		t.Fatalf("the members are %v, expected all but %s", members, removed.User())
+	}
+}

@@ -653,7 +653,9 @@ type TransferredGroup struct {
 	Proposals [][]byte               `protobuf:"bytes,2,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	IsRemoved bool                   `protobuf:"varint,3,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	// The result of mls.Group.MarshalPastEpochs.
-	PastEpochs    []byte `protobuf:"bytes,8,opt,name=past_epochs,json=pastEpochs,proto3" json:"past_epochs,omitempty"`
+	PastEpochs []byte `protobuf:"bytes,8,opt,name=past_epochs,json=pastEpochs,proto3" json:"past_epochs,omitempty"`
+	// The sequence of each user's latest removal that the sender has seen.
+	SeenRemovals  map[string]uint64 `protobuf:"bytes,15,rep,name=seen_removals,json=seenRemovals,proto3" json:"seen_removals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +714,13 @@ func (x *TransferredGroup) GetIsRemoved() bool {
 func (x *TransferredGroup) GetPastEpochs() []byte {
 	if x != nil {
 		return x.PastEpochs
+	}
+	return nil
+}
+
+func (x *TransferredGroup) GetSeenRemovals() map[string]uint64 {
+	if x != nil {
+		return x.SeenRemovals
 	}
 	return nil
 }
@@ -869,14 +878,18 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\achanges\x18\x0f \x03(\v2!.korvel.device.store.MemberChangeR\achanges\"6\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
-	"\x04kind\x18\x02 \x01(\rR\x04kind\"\x8c\x01\n" +
+	"\x04kind\x18\x02 \x01(\rR\x04kind\"\xab\x02\n" +
 	"\x10TransferredGroup\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\tproposals\x18\x02 \x03(\fR\tproposals\x12\x1d\n" +
 	"\n" +
 	"is_removed\x18\x03 \x01(\bR\tisRemoved\x12\x1f\n" +
 	"\vpast_epochs\x18\b \x01(\fR\n" +
-	"pastEpochs\"\xa7\x01\n" +
+	"pastEpochs\x12\\\n" +
+	"\rseen_removals\x18\x0f \x03(\v27.korvel.device.store.TransferredGroup.SeenRemovalsEntryR\fseenRemovals\x1a?\n" +
+	"\x11SeenRemovalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x01\n" +
 	"\x0eIdempotentSend\x12#\n" +
 	"\rplaintext_mac\x18\x01 \x01(\fR\fplaintextMac\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x14\n" +
@@ -896,7 +909,7 @@ func file_internal_deviceengine_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_deviceengine_storepb_store_proto_rawDescData
 }
 
-var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_deviceengine_storepb_store_proto_goTypes = []any{
 	(*Account)(nil),          // 0: korvel.device.store.Account
 	(*Progress)(nil),         // 1: korvel.device.store.Progress
@@ -907,16 +920,18 @@ var file_internal_deviceengine_storepb_store_proto_goTypes = []any{
 	(*TransferredGroup)(nil), // 6: korvel.device.store.TransferredGroup
 	(*IdempotentSend)(nil),   // 7: korvel.device.store.IdempotentSend
 	nil,                      // 8: korvel.device.store.Account.EpochStartUnixMsEntry
+	nil,                      // 9: korvel.device.store.TransferredGroup.SeenRemovalsEntry
 }
 var file_internal_deviceengine_storepb_store_proto_depIdxs = []int32{
 	8, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
 	3, // 1: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
 	5, // 2: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	9, // 3: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_deviceengine_storepb_store_proto_init() }
@@ -930,7 +945,7 @@ func file_internal_deviceengine_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_deviceengine_storepb_store_proto_rawDesc), len(file_internal_deviceengine_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,9 @@ import (
 // leaseRepair reads the user's joins under the group's lock, so a user whom the previous holder has
 // restored never gets the lease.
 func (c *call) leaseRepair(request *korvelv1.LeaseRepairRequest) (*korvelv1.LeaseRepairResponse, error) {
+	if len(request.SeenRemovals) > 0 {
+		return c.listRemainingUsers(request.SeenRemovals)
+	}
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
 	response := &korvelv1.LeaseRepairResponse{}

@@ -40,3 +40,24 @@ func (c *call) finishRebuild(restoreSequence uint64) error {
 	}
 	return err
 }
+
+// listRemainingUsers returns the users of seenRemovals whose membership is the one that the removal had ended.
+func (c *call) listRemainingUsers(seenRemovals map[string]uint64) (*korvelv1.LeaseRepairResponse, error) {
+	if len(seenRemovals) > korvelv1.MaxSeenRemovals {
+		return nil, korvelv1.Errorf(korvelv1.Error_TOO_LARGE,
+			"seen_removals has %d entries, the limit is %d", len(seenRemovals), korvelv1.MaxSeenRemovals)
+	}
+	response := &korvelv1.LeaseRepairResponse{}
+	return response, c.readSnapshot(func(view *group.View) error {
+		if _, err := view.GetEntitledMember(c.id, c.caller.User); err != nil {
+			return err
+		}
+		for user, sequence := range seenRemovals {
+			member, err := view.GetEntitledMember(c.id, user)
+			if err == nil && member.Spans[len(member.Spans)-1].FirstSequence <= sequence {
+				response.RemovedUsers = append(response.RemovedUsers, user)
+			}
+		}
+		return nil
+	})
+}

@@ -2127,8 +2127,11 @@ type LeaseRepairRequest struct {
 	RebuiltSequence uint64 `protobuf:"varint,10,opt,name=rebuilt_sequence,json=rebuiltSequence,proto3" json:"rebuilt_sequence,omitempty"`
 	// Grant the lease exactly if the group awaits a rebuild, whatever after_sequence is.
 	OnlyForRebuild bool `protobuf:"varint,11,opt,name=only_for_rebuild,json=onlyForRebuild,proto3" json:"only_for_rebuild,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Instead of a lease: the sequences at which the device has seen up to 1,024 users removed. The reply's
+	// removed_users lists those whose removal a restore has reversed.
+	SeenRemovals  map[string]uint64 `protobuf:"bytes,12,rep,name=seen_removals,json=seenRemovals,proto3" json:"seen_removals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRepairRequest) Reset() {
@@ -2187,6 +2190,13 @@ func (x *LeaseRepairRequest) GetOnlyForRebuild() bool {
 		return x.OnlyForRebuild
 	}
 	return false
+}
+
+func (x *LeaseRepairRequest) GetSeenRemovals() map[string]uint64 {
+	if x != nil {
+		return x.SeenRemovals
+	}
+	return nil
 }
 
 type LeaseRepairResponse struct {
@@ -2511,13 +2521,17 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x06pruned\x18\x03 \x01(\bR\x06pruned\x12#\n" +
 	"\rhead_sequence\x18\x04 \x01(\x04R\fheadSequence\x12\x1f\n" +
 	"\vreserved_ms\x18\x05 \x01(\rR\n" +
-	"reservedMs\"\xaa\x01\n" +
+	"reservedMs\"\xc1\x02\n" +
 	"\x12LeaseRepairRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\bR\arelease\x12)\n" +
 	"\x10rebuilt_sequence\x18\n" +
 	" \x01(\x04R\x0frebuiltSequence\x12(\n" +
-	"\x10only_for_rebuild\x18\v \x01(\bR\x0eonlyForRebuild\"\xb1\x01\n" +
+	"\x10only_for_rebuild\x18\v \x01(\bR\x0eonlyForRebuild\x12T\n" +
+	"\rseen_removals\x18\f \x03(\v2/.korvel.v1.LeaseRepairRequest.SeenRemovalsEntryR\fseenRemovals\x1a?\n" +
+	"\x11SeenRemovalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb1\x01\n" +
 	"\x13LeaseRepairResponse\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\bR\agranted\x120\n" +
 	"\x14latest_join_sequence\x18\x02 \x01(\x04R\x12latestJoinSequence\x12)\n" +
@@ -2541,7 +2555,7 @@ func file_proto_korvel_v1_group_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_group_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(Record_Kind)(0),             // 0: korvel.v1.Record.Kind
 	(GetJoinResponse_Kind)(0),    // 1: korvel.v1.GetJoinResponse.Kind
@@ -2578,6 +2592,7 @@ var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(*LeaseRepairResponse)(nil),  // 32: korvel.v1.LeaseRepairResponse
 	(*LeaveRequest)(nil),         // 33: korvel.v1.LeaveRequest
 	(*CancelRejoinRequest)(nil),  // 34: korvel.v1.CancelRejoinRequest
+	nil,                          // 35: korvel.v1.LeaseRepairRequest.SeenRemovalsEntry
 }
 var file_proto_korvel_v1_group_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Record.kind:type_name -> korvel.v1.Record.Kind
@@ -2593,11 +2608,12 @@ var file_proto_korvel_v1_group_proto_depIdxs = []int32{
 	24, // 10: korvel.v1.AwaitUnsealResponse.missed:type_name -> korvel.v1.FetchResponse
 	2,  // 11: korvel.v1.FetchResponse.records:type_name -> korvel.v1.Record
 	1,  // 12: korvel.v1.GetJoinResponse.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	35, // 13: korvel.v1.LeaseRepairRequest.seen_removals:type_name -> korvel.v1.LeaseRepairRequest.SeenRemovalsEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_group_proto_init() }
@@ -2611,7 +2627,7 @@ func file_proto_korvel_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_group_proto_rawDesc), len(file_proto_korvel_v1_group_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

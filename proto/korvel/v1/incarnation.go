@@ -9,3 +9,6 @@ func GetIncarnation(counter uint64) uint64 { return counter >> incarnationShift 
 
 // ComputeIncarnationStart returns the lowest value of a counter in incarnation.
 func ComputeIncarnationStart(incarnation uint64) uint64 { return incarnation << incarnationShift }
+
+// MaxSeenRemovals bounds LeaseRepairRequest.SeenRemovals.
+const MaxSeenRemovals = 1024

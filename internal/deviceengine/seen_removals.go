@@ -1,0 +1,89 @@
+package deviceengine
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/backoff"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// The service repeats lost removals from its ledgers. In case the operator has trusted one that lacks a
+// removal, a device with a store also remembers those that it has seen, and repeats them before it sends (P9).
+
+// formatRemovalKey hides user, because a store does not encrypt its keys.
+func (g *group) formatRemovalKey(user string) string {
+	digest := hmac.New(sha256.New, g.device.key.Seed())
+	digest.Write([]byte(removalPrefix + g.id.String() + user))
+	return fmt.Sprintf("%s%s/%.16x", removalPrefix, g.id, digest.Sum(nil))
+}
+
+func (t *transaction) rememberRemoval(user string, sequence uint64) {
+	if t.group.device.writer != nil {
+		value := append(binary.AppendUvarint(nil, sequence), user...)
+		t.removalChanges = append(t.removalChanges, store.Change{Key: t.group.formatRemovalKey(user), Value: value})
+	}
+}
+
+// readSeenRemovals returns the sequence of each user's latest removal, as far as the writer has stored them.
+func (g *group) readSeenRemovals() (map[string]uint64, error) {
+	sequences := map[string]uint64{}
+	if g.device.writer == nil {
+		return sequences, nil
+	}
+	err := g.device.config.Store.Scan(removalPrefix+g.id.String(), func(key string, value []byte) error {
+		sequence, size := binary.Uvarint(value)
+		if size <= 0 {
+			return fmt.Errorf("%w: the value of key %q has no sequence", ErrStorage, key)
+		}
+		sequences[string(value[size:])] = sequence
+		return nil
+	})
+	return sequences, err
+}
+
+// repeatLostRemovals does nothing unless cursor has passed a restore since its last success.
+func (g *group) repeatLostRemovals(ctx context.Context, cursor uint64) error {
+	if !isLaterIncarnation(cursor, g.removalsRepeatedAt.Load()) {
+		return nil
+	} else if err := g.device.writer.Flush(ctx); err != nil {
+		return err
+	}
+	seen, err := g.readSeenRemovals()
+	maps.DeleteFunc(seen, func(_ string, sequence uint64) bool { return !isLaterIncarnation(cursor, sequence) })
+	for users := range slices.Chunk(slices.Collect(maps.Keys(seen)), korvelv1.MaxSeenRemovals) {
+		request := &korvelv1.LeaseRepairRequest{SeenRemovals: map[string]uint64{}}
+		for _, user := range users {
+			request.SeenRemovals[user] = seen[user]
+		}
+		err = errors.Join(err, g.removeRemainingUsers(ctx, request))
+	}
+	if err == nil {
+		g.removalsRepeatedAt.Store(cursor)
+	}
+	return err
+}
+
+func (g *group) removeRemainingUsers(ctx context.Context, request *korvelv1.LeaseRepairRequest) error {
+	for attemptCount := 0; ; attemptCount++ {
+		response, err := g.callLeaseRepair(ctx, request)
+		if errors.Is(err, ErrNotMember) {
+			return nil
+		} else if len(response.GetRemovedUsers()) == 0 {
+			return err
+		}
+		// With ErrNotMember, another device has removed one of them first.
+		if _, err := g.device.RemoveMembers(ctx, g.id, response.RemovedUsers...); !errors.Is(err, ErrNotMember) {
+			return err
+		} else if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
+			return err
+		}
+	}
+}
