@@ -46,7 +46,8 @@ func (d *Device) Revoke(ctx context.Context, id ID) (*korvelv1.RevocationStatus,
 	return d.engine.Revoke(ctx, id)
 }
 
-// GetRevocation returns the service's status of the revocation of id, with the pending groups.
+// GetRevocation returns the service's status of the revocation of id. Only this status has the pending
+// groups and MembershipChangeCount, which is nil while a group shard is unavailable.
 func (d *Device) GetRevocation(ctx context.Context, id ID) (*korvelv1.RevocationStatus, error) {
 	return d.engine.GetRevocation(ctx, id)
 }

@@ -136,6 +136,10 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		t.editAccount(body.RecordEviction.User).recordEviction(body.RecordEviction)
 	case *accountpb.Command_RecordSeal:
 		t.editAccount(t.caller.User).recordSeal(body.RecordSeal)
+	case *accountpb.Command_RecordUndo:
+		t.editAccount(t.caller.User).recordUndo(body.RecordUndo)
+	case *accountpb.Command_RecordAuthentications:
+		t.recordAuthentications(body.RecordAuthentications.Entries)
 	case *accountpb.Command_Replay:
 		t.replayEntry(body.Replay)
 	case *accountpb.Command_Restore:

@@ -3,21 +3,32 @@ package account
 import (
 	"slices"
 
+	"korvel.example/korvel/internal/account/accountpb"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// appendAuditEntry stores an entry for good. Its cursor is the time, the shard's entry count and a
-// digest of the user, which tells shards apart.
 func (e *editor) appendAuditEntry(action korvelv1.AuditEntry_Action, deviceKey []byte) {
+	e.storeAuditEntry(&korvelv1.AuditEntry{Action: action, DeviceKey: deviceKey})
+}
+
+func (e *editor) recordUndo(command *accountpb.RecordUndo) {
+	e.storeAuditEntry(&korvelv1.AuditEntry{
+		Action: korvelv1.AuditEntry_ADDITIONS_UNDONE, DeviceKey: command.DeviceKey,
+		GroupId: command.GroupId, RemovedUserCount: command.RemovedUserCount,
+	})
+}
+
+// storeAuditEntry completes entry and stores it for good. Its cursor is the time, the shard's entry count
+// and a digest of the user, which tells shards apart.
+func (e *editor) storeAuditEntry(entry *korvelv1.AuditEntry) {
 	state := e.editShardState()
 	state.AuditCount++
-	entry := &korvelv1.AuditEntry{
-		UnixMs: e.unixMs, Action: action, User: e.user, DeviceKey: deviceKey,
-		ActorDeviceKey: e.caller.GetDeviceKey(), Administrator: e.caller.GetAdministrator(),
-		Cursor: slices.Concat(encodeUint64(uint64(e.unixMs)), encodeUint64(state.AuditCount), computeDigest([]byte(e.user))[:8]),
-	}
+	entry.UnixMs, entry.User = e.unixMs, e.user
+	entry.ActorDeviceKey, entry.Administrator = e.caller.GetDeviceKey(), e.caller.GetAdministrator()
+	userDigest := computeDigest([]byte(e.user))[:8]
+	entry.Cursor = slices.Concat(encodeUint64(uint64(e.unixMs)), encodeUint64(state.AuditCount), userDigest)
 	e.store.Set(buildAuditKey(GetOrganization(e.Account), entry.Cursor), encodeRow(entry))
 	e.setRow(tableUserAudit, entry.Cursor, entry)
 }

@@ -78,7 +78,9 @@ func (s *Server) RevokeDevice(ctx context.Context, request *korvelv1.RevokeDevic
 
 // GetRevocation implements korvelgrpc.AdminServer.
 func (s *Server) GetRevocation(ctx context.Context, request *korvelv1.GetDeviceRevocationRequest) (*korvelv1.RevocationStatus, error) {
-	body := &korvelv1.Request_GetRevocation{GetRevocation: &korvelv1.GetRevocationRequest{DeviceKey: request.DeviceKey, ListPending: request.ListPending}}
+	body := &korvelv1.Request_GetRevocation{GetRevocation: &korvelv1.GetRevocationRequest{
+		DeviceKey: request.DeviceKey, ListPending: request.ListPending, CountChanges: request.CountChanges,
+	}}
 	response, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: body})
 	return response.GetRevocation(), err
 }

@@ -109,6 +109,8 @@ func (s *Server) GetClusterHealth(ctx context.Context, request *korvelv1.GetClus
 	clusterStatus := s.config.GetClusterStatus(ctx)
 	health := &korvelv1.ClusterHealth{Healthy: clusterStatus.Healthy}
 	for _, node := range clusterStatus.Nodes {
+		// A gateway has no replica, so no shard reports its failure.
+		health.Healthy = health.Healthy && (node.Liveness == cluster.LivenessLive || node.Draining)
 		health.Nodes = append(health.Nodes, &korvelv1.ClusterHealth_Node{
 			Id: uint32(node.ID), Address: node.Address, Zone: node.Zone, Draining: node.Draining, GatewayOnly: node.GatewayOnly, Liveness: string(node.Liveness),
 			ReplicaCount: uint32(node.ReplicaCount), LeaderCount: uint32(node.LeaderCount),

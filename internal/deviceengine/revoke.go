@@ -107,13 +107,14 @@ func (a *account) getRevocationStatus(id ID) *korvelv1.RevocationStatus {
 	return readLocked(a, func() *korvelv1.RevocationStatus { return a.revocations[id] })
 }
 
-// GetRevocation returns the service's status of the revocation of id, with the pending groups.
+// GetRevocation returns the service's status of the revocation of id, with the pending groups and
+// the count of the device's membership changes.
 func (d *Device) GetRevocation(ctx context.Context, id ID) (*korvelv1.RevocationStatus, error) {
 	return d.readRevocation(ctx, id, true)
 }
 
-func (d *Device) readRevocation(ctx context.Context, id ID, listsPending bool) (*korvelv1.RevocationStatus, error) {
-	request := &korvelv1.GetRevocationRequest{DeviceKey: id[:], ListPending: listsPending}
+func (d *Device) readRevocation(ctx context.Context, id ID, isDetailed bool) (*korvelv1.RevocationStatus, error) {
+	request := &korvelv1.GetRevocationRequest{DeviceKey: id[:], ListPending: isDetailed, CountChanges: isDetailed}
 	response, err := d.account.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetRevocation{GetRevocation: request}})
 	if err == nil && response.GetRevocation() == nil {
 		err = fmt.Errorf("%w: no RevocationStatus", errInvalidResponse)

@@ -71,6 +71,8 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "upload_key_packages", destination: destinationOwnAccount, maxBytes: mediumRequestBytes, isStored: true},
 	{name: "claim_key_package", destination: destinationClaimedAccount},
 	{name: "count_key_packages", destination: destinationOwnAccount},
+	{name: "list_membership_changes", destination: destinationOwnAccount, flowKind: flowcontrol.Read},
+	{name: "undo_membership_changes", destination: destinationOwnAccount},
 
 	{name: "send", flowKind: flowcontrol.Message, destination: destinationGroup, maxBytes: messageRequestBytes, outlivesSession: true, isStored: true},
 	{name: "commit", flowKind: flowcontrol.Commit, destination: destinationGroup, isChunked: true, maxBytes: largeRequestBytes, isStored: true},

@@ -228,11 +228,12 @@ func (a *Admission) addChanges(summary *mls.CommitSummary) {
 	a.removedByService = map[string]bool{}
 	for _, change := range summary.Removed {
 		command.EndsMessageWindow = true
-		if removed := parseCredential(change.Old.Credential); additions[removed.User] != nil {
+		removed, isByService := parseCredential(change.Old.Credential), proposedByService[change.Index]
+		a.removedByService[removed.User] = isByService
+		if additions[removed.User] != nil {
 			additions[removed.User].IsNewLeaf = false
 		} else {
-			a.addChange(removed.User, korvelv1.Membership_REMOVED, removed.RevocationCount)
-			a.removedByService[removed.User] = proposedByService[change.Index]
+			a.addChange(removed.User, korvelv1.Membership_REMOVED, removed.RevocationCount).IsRemovedByMember = !isByService
 		}
 	}
 	for _, join := range a.Joins {
@@ -274,13 +275,18 @@ func (a *Admitter) SettleRemovals(admission *Admission, removals []*grouppb.Remo
 		if mayRejoin(removal) && count >= removal.EvictBelowCount {
 			continue
 		}
+		if removal.IsExpelled && admission.removedByService[removal.User] { // The committer adds the user anew.
+			continue
+		}
 		// The proposal outlasts the last member, because an evicted user may rejoin and then commit it.
 		if err := a.signRemoval(admission.Next.Public, removal); err != nil {
 			return err
 		}
 		admission.Command.Removals = append(admission.Command.Removals, removal)
 		switch {
-		case mayRejoin(removal) || tree.MemberCount() > 1:
+		case removal.IsExpelled && change != nil: // Replacing the leaf, as a repair does, restores no membership.
+			change.State = korvelv1.Membership_REMOVED
+		case removal.IsExpelled || mayRejoin(removal) || tree.MemberCount() > 1:
 		case change != nil: // No other member is left to commit the removal.
 			change.State = korvelv1.Membership_REMOVED
 		default:

@@ -43,6 +43,7 @@ func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
 	t.result.Sequence = t.appendHandshake(group, record, commit.LeafReferences)
 	record.Body = t.insertLeaves(record.Body, commit.LeafReferences, commit.Tree)
 	t.startEpoch(group, nextEpoch, commit)
+	t.logCommit(group, commit)
 	t.changeMembers(group, commit)
 	t.replaceRemovals(group, commit.Removals)
 	t.saveGroup(group)

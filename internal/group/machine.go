@@ -88,6 +88,9 @@ type transaction struct {
 	machine *Machine
 	store   shard.Store
 	result  *Result
+	// actor is that of the command, and loggedChange is the entry that the command has appended.
+	actor        *servicepb.Actor
+	loggedChange *servicepb.ChangeLogEntry
 }
 
 // Apply implements shard.StateMachine. It returns a *Result. It panics on a command or row that
@@ -113,7 +116,7 @@ func (m *Machine) Apply(store shard.Store, command []byte) any {
 }
 
 func (t *transaction) applyCommand(command *grouppb.Command) error {
-	t.result.Effects = &Effects{}
+	t.result.Effects, t.actor = &Effects{}, command.Actor
 	copy(t.result.GroupID[:], command.GroupId)
 	switch id := t.result.GroupID; body := command.Body.(type) {
 	case *grouppb.Command_Commit:
@@ -122,6 +125,8 @@ func (t *transaction) applyCommand(command *grouppb.Command) error {
 		return t.applyRequestRemoval(id, body.RequestRemoval)
 	case *grouppb.Command_CancelRejoin:
 		return t.applyCancelRejoin(id, body.CancelRejoin.User)
+	case *grouppb.Command_Expel:
+		return t.applyExpel(id, body.Expel)
 	case *grouppb.Command_Refuse:
 		return t.applyRefuse(id, body.Refuse)
 	case *grouppb.Command_Seal:

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -49,7 +50,7 @@ func (a *Admitter) signRemoval(public *mls.PublicGroup, removal *grouppb.Removal
 
 // mayRejoin is true for an eviction, and for a leave whose devices have all been revoked.
 func mayRejoin(removal *grouppb.Removal) bool {
-	return len(removal.LeavingDevices) == 0 && !removal.IsDeactivated
+	return len(removal.LeavingDevices) == 0 && !removal.IsDeactivated && !removal.IsExpelled
 }
 
 // DropRevokedLeavers cancels the requests to leave that came from revoked devices.
@@ -71,6 +72,7 @@ func (t *transaction) applyRequestRemoval(id ID, command *grouppb.RequestRemoval
 		t.appendRemoveProposal(group, removal)
 	}
 	t.saveRemoval(group, removal)
+	t.logRemoval(group, removal.User)
 	if command.IsImmediate {
 		t.removeWithoutCommit(group, removal.User, member)
 	}
@@ -85,6 +87,9 @@ func (t *transaction) appendRemoveProposal(group *groupState, removal *grouppb.R
 func (t *transaction) saveRemoval(group *groupState, removal *grouppb.Removal) {
 	t.saveRow(removalTable.buildNameKey(group.id, removal.User), removal)
 	group.HasRemovals = true
+	if removal.IsExpelled { // The user holds the keys of this epoch.
+		group.FirstMessageEpoch = group.Epoch + 1
+	}
 }
 
 // replaceRemovals repeats in a new epoch the proposals that its commit did not cover.
@@ -93,6 +98,10 @@ func (t *transaction) replaceRemovals(group *groupState, removals []*grouppb.Rem
 		t.deleteRows(removalTable, group.id)
 		group.HasRemovals = false
 	}
+	t.proposeRemovals(group, removals)
+}
+
+func (t *transaction) proposeRemovals(group *groupState, removals []*grouppb.Removal) {
 	for _, removal := range removals {
 		t.appendRemoveProposal(group, removal)
 		t.saveRemoval(group, removal)
@@ -107,6 +116,7 @@ func (t *transaction) applyCancelRejoin(id ID, user string) error {
 	case member.State == korvelv1.Membership_MEMBER:
 		return korvelv1.Errorf(korvelv1.Error_WRONG_EPOCH, "user %q has a leaf in epoch %d", user, group.Epoch)
 	case member.State == korvelv1.Membership_EVICTED:
+		t.logRemoval(group, user)
 		t.removeWithoutCommit(group, user, member)
 		t.saveGroup(group)
 	}
@@ -114,6 +124,10 @@ func (t *transaction) applyCancelRejoin(id ID, user string) error {
 }
 
 func (t *transaction) removeWithoutCommit(group *groupState, user string, member *grouppb.Member) {
+	t.queueReports(t.endMembership(group, user, member))
+}
+
+func (t *transaction) endMembership(group *groupState, user string, member *grouppb.Member) *servicepb.MembershipReport {
 	change := &grouppb.MemberChange{User: user, State: korvelv1.Membership_REMOVED, RevocationCount: member.RevocationCount}
-	t.queueReports(buildReport(group.id, user, t.changeMember(group, change)))
+	return buildReport(group.id, user, t.changeMember(group, change))
 }

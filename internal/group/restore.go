@@ -25,7 +25,7 @@ func (t *transaction) recordRemovals(reports []*servicepb.MembershipReport) {
 	if len(removals) == 0 {
 		return
 	}
-	step := &servicepb.RestoreStep{Kind: servicepb.RestoreStep_APPLY_REMOVALS, Reports: removals}
+	step := &servicepb.RestoreStep{Kind: servicepb.RestoreStep_APPLY_REMOVALS, Reports: removals, Change: t.getLoggedRemovals()}
 	command, err := EncodeCommand(&grouppb.Command{Body: &grouppb.Command_Restore{Restore: step}})
 	t.recordError(err)
 	ledger.Append(t.store, command)
@@ -38,6 +38,7 @@ func (t *transaction) applyRestoreStep(step *servicepb.RestoreStep) {
 	switch step.Kind {
 	case servicepb.RestoreStep_APPLY_REMOVALS:
 		applied := slices.DeleteFunc(step.Reports, func(report *servicepb.MembershipReport) bool { return !t.repeatRemoval(report) })
+		t.logRepeatedRemovals(step.Change, applied)
 		if step.Incarnation != 0 { // An entry of the ledger has none.
 			t.recordRemovals(applied)
 		}

@@ -47,6 +47,8 @@ func (t *transaction) applyExpire(command *grouppb.Expire) {
 			t.deleteExpiredBars(id, cutoff)
 		} else if expiring == escrowTable {
 			t.deleteExpiredEscrows(id, value)
+		} else if expiring == changeLogTable {
+			budget -= t.deleteExpiredChanges(id, key)
 		} else if expiring == memberHistoryTable {
 			t.deleteRange(memberHistoryTable.buildPrefix(id), bytes.Clone(value), nil)
 		} else if group := t.loadGroup(id); group != nil {

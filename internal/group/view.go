@@ -7,7 +7,6 @@ import (
 
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/shard"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // View reads a shard's applied state. It is valid only inside the callback that received it.
@@ -129,7 +128,7 @@ func (v *View) GetMember(id ID, user string) *grouppb.Member {
 // GetEntitledMember returns the row of a user who has a leaf or may rejoin.
 func (v *View) GetEntitledMember(id ID, user string) (*grouppb.Member, error) {
 	member := v.GetMember(id, user)
-	if member == nil || member.State == korvelv1.Membership_REMOVED {
+	if !hasMembership(member) {
 		return nil, NewNotMemberError(id, user)
 	}
 	return member, nil

@@ -1137,6 +1137,8 @@ type Command struct {
 	//	*Command_SetQuota
 	//	*Command_IndexAccounts
 	//	*Command_ReassignName
+	//	*Command_RecordUndo
+	//	*Command_RecordAuthentications
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1412,6 +1414,24 @@ func (x *Command) GetReassignName() string {
 	return ""
 }
 
+func (x *Command) GetRecordUndo() *RecordUndo {
+	if x != nil {
+		if x, ok := x.Body.(*Command_RecordUndo); ok {
+			return x.RecordUndo
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecordAuthentications() *Authentications {
+	if x != nil {
+		if x, ok := x.Body.(*Command_RecordAuthentications); ok {
+			return x.RecordAuthentications
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -1505,6 +1525,14 @@ type Command_ReassignName struct {
 	ReassignName string `protobuf:"bytes,45,opt,name=reassign_name,json=reassignName,proto3,oneof"`
 }
 
+type Command_RecordUndo struct {
+	RecordUndo *RecordUndo `protobuf:"bytes,60,opt,name=record_undo,json=recordUndo,proto3,oneof"`
+}
+
+type Command_RecordAuthentications struct {
+	RecordAuthentications *Authentications `protobuf:"bytes,61,opt,name=record_authentications,json=recordAuthentications,proto3,oneof"`
+}
+
 func (*Command_Enrol) isCommand_Body() {}
 
 func (*Command_RequestLink) isCommand_Body() {}
@@ -1548,6 +1576,10 @@ func (*Command_SetQuota) isCommand_Body() {}
 func (*Command_IndexAccounts) isCommand_Body() {}
 
 func (*Command_ReassignName) isCommand_Body() {}
+
+func (*Command_RecordUndo) isCommand_Body() {}
+
+func (*Command_RecordAuthentications) isCommand_Body() {}
 
 // InnerTransition is an inner creation or commit that the leader has validated.
 type InnerTransition struct {
@@ -2168,6 +2200,111 @@ func (x *RecordEviction) GetDeactivated() bool {
 	return false
 }
 
+// RecordUndo states that a group has removed users who had entered it through a revoked device.
+type RecordUndo struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	DeviceKey        []byte                 `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	GroupId          []byte                 `protobuf:"bytes,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	RemovedUserCount uint32                 `protobuf:"varint,3,opt,name=removed_user_count,json=removedUserCount,proto3" json:"removed_user_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RecordUndo) Reset() {
+	*x = RecordUndo{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordUndo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordUndo) ProtoMessage() {}
+
+func (x *RecordUndo) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordUndo.ProtoReflect.Descriptor instead.
+func (*RecordUndo) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RecordUndo) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *RecordUndo) GetGroupId() []byte {
+	if x != nil {
+		return x.GroupId
+	}
+	return nil
+}
+
+func (x *RecordUndo) GetRemovedUserCount() uint32 {
+	if x != nil {
+		return x.RemovedUserCount
+	}
+	return 0
+}
+
+type Authentications struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*servicepb.Actor     `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Authentications) Reset() {
+	*x = Authentications{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Authentications) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Authentications) ProtoMessage() {}
+
+func (x *Authentications) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Authentications.ProtoReflect.Descriptor instead.
+func (*Authentications) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Authentications) GetEntries() []*servicepb.Actor {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type ExpireRows struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2176,7 +2313,7 @@ type ExpireRows struct {
 
 func (x *ExpireRows) Reset() {
 	*x = ExpireRows{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2325,7 @@ func (x *ExpireRows) String() string {
 func (*ExpireRows) ProtoMessage() {}
 
 func (x *ExpireRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2338,7 @@ func (x *ExpireRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRows.ProtoReflect.Descriptor instead.
 func (*ExpireRows) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{23}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{25}
 }
 
 type IndexAccounts struct {
@@ -2212,7 +2349,7 @@ type IndexAccounts struct {
 
 func (x *IndexAccounts) Reset() {
 	*x = IndexAccounts{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2361,7 @@ func (x *IndexAccounts) String() string {
 func (*IndexAccounts) ProtoMessage() {}
 
 func (x *IndexAccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2374,7 @@ func (x *IndexAccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexAccounts.ProtoReflect.Descriptor instead.
 func (*IndexAccounts) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{24}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{26}
 }
 
 // Replay is a ledger entry: a command, and the state in which it left the account of user.
@@ -2254,7 +2391,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2403,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2416,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{25}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Replay) GetUser() string {
@@ -2313,7 +2450,7 @@ type SealProgress_Shard struct {
 
 func (x *SealProgress_Shard) Reset() {
 	*x = SealProgress_Shard{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2462,7 @@ func (x *SealProgress_Shard) String() string {
 func (*SealProgress_Shard) ProtoMessage() {}
 
 func (x *SealProgress_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2502,7 @@ type Upload_Entry struct {
 
 func (x *Upload_Entry) Reset() {
 	*x = Upload_Entry{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2514,7 @@ func (x *Upload_Entry) String() string {
 func (*Upload_Entry) ProtoMessage() {}
 
 func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2548,7 @@ var File_internal_account_accountpb_account_proto protoreflect.FileDescriptor
 
 const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
-	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a\"internal/servicepb/directory.proto\x1a\x1einternal/servicepb/quota.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\"\xb9\x02\n" +
+	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a#internal/servicepb/change_log.proto\x1a\"internal/servicepb/directory.proto\x1a\x1einternal/servicepb/quota.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\"\xb9\x02\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
@@ -2520,7 +2657,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vlinking_key\x18\x03 \x01(\fR\n" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
-	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\"\xf0\f\n" +
+	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\"\x89\x0e\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -2553,7 +2690,10 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x06charge\x18) \x01(\v2\x1d.korvel.service.ChargeRequestH\x00R\x06charge\x12>\n" +
 	"\tset_quota\x18* \x01(\v2\x1f.korvel.service.SetQuotaRequestH\x00R\bsetQuota\x12F\n" +
 	"\x0eindex_accounts\x18, \x01(\v2\x1d.korvel.account.IndexAccountsH\x00R\rindexAccounts\x12%\n" +
-	"\rreassign_name\x18- \x01(\tH\x00R\freassignNameB\x06\n" +
+	"\rreassign_name\x18- \x01(\tH\x00R\freassignName\x12=\n" +
+	"\vrecord_undo\x18< \x01(\v2\x1a.korvel.account.RecordUndoH\x00R\n" +
+	"recordUndo\x12X\n" +
+	"\x16record_authentications\x18= \x01(\v2\x1f.korvel.account.AuthenticationsH\x00R\x15recordAuthenticationsB\x06\n" +
 	"\x04body\"\xd2\x02\n" +
 	"\x0fInnerTransition\x12)\n" +
 	"\x10credential_epoch\x18\x01 \x01(\x04R\x0fcredentialEpoch\x12)\n" +
@@ -2606,7 +2746,15 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x0eRecordEviction\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12 \n" +
-	"\vdeactivated\x18\x03 \x01(\bR\vdeactivated\"\f\n" +
+	"\vdeactivated\x18\x03 \x01(\bR\vdeactivated\"t\n" +
+	"\n" +
+	"RecordUndo\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12,\n" +
+	"\x12removed_user_count\x18\x03 \x01(\rR\x10removedUserCount\"B\n" +
+	"\x0fAuthentications\x12/\n" +
+	"\aentries\x18\x01 \x03(\v2\x15.korvel.service.ActorR\aentries\"\f\n" +
 	"\n" +
 	"ExpireRows\"\x0f\n" +
 	"\rIndexAccounts\"\x82\x01\n" +
@@ -2627,7 +2775,7 @@ func file_internal_account_accountpb_account_proto_rawDescGZIP() []byte {
 	return file_internal_account_accountpb_account_proto_rawDescData
 }
 
-var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*ShardState)(nil),                   // 0: korvel.account.ShardState
 	(*Account)(nil),                      // 1: korvel.account.Account
@@ -2652,81 +2800,87 @@ var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*LeaseHolder)(nil),                  // 20: korvel.account.LeaseHolder
 	(*ChangeLeaseHolders)(nil),           // 21: korvel.account.ChangeLeaseHolders
 	(*RecordEviction)(nil),               // 22: korvel.account.RecordEviction
-	(*ExpireRows)(nil),                   // 23: korvel.account.ExpireRows
-	(*IndexAccounts)(nil),                // 24: korvel.account.IndexAccounts
-	(*Replay)(nil),                       // 25: korvel.account.Replay
-	(*SealProgress_Shard)(nil),           // 26: korvel.account.SealProgress.Shard
-	(*Upload_Entry)(nil),                 // 27: korvel.account.Upload.Entry
-	(*servicepb.Binding)(nil),            // 28: korvel.service.Binding
-	(*v1.RevocationStatus)(nil),          // 29: korvel.v1.RevocationStatus
-	(*v1.Device)(nil),                    // 30: korvel.v1.Device
-	(*v1.Membership)(nil),                // 31: korvel.v1.Membership
-	(*servicepb.PrepareJoin)(nil),        // 32: korvel.service.PrepareJoin
-	(*servicepb.JoinAttempt)(nil),        // 33: korvel.service.JoinAttempt
-	(*servicepb.Caller)(nil),             // 34: korvel.service.Caller
-	(*servicepb.Quota)(nil),              // 35: korvel.service.Quota
-	(*servicepb.VerifiedSignIn)(nil),     // 36: korvel.service.VerifiedSignIn
-	(*v1.InnerMessageRequest)(nil),       // 37: korvel.v1.InnerMessageRequest
-	(*v1.ReserveGenerationsRequest)(nil), // 38: korvel.v1.ReserveGenerationsRequest
-	(*v1.ClaimKeyPackageRequest)(nil),    // 39: korvel.v1.ClaimKeyPackageRequest
-	(*servicepb.PrepareJoinRequest)(nil), // 40: korvel.service.PrepareJoinRequest
-	(*servicepb.MembershipReports)(nil),  // 41: korvel.service.MembershipReports
-	(*servicepb.RestoreStep)(nil),        // 42: korvel.service.RestoreStep
-	(*servicepb.ChargeRequest)(nil),      // 43: korvel.service.ChargeRequest
-	(*servicepb.SetQuotaRequest)(nil),    // 44: korvel.service.SetQuotaRequest
-	(*v1.GetLinkResponse)(nil),           // 45: korvel.v1.GetLinkResponse
+	(*RecordUndo)(nil),                   // 23: korvel.account.RecordUndo
+	(*Authentications)(nil),              // 24: korvel.account.Authentications
+	(*ExpireRows)(nil),                   // 25: korvel.account.ExpireRows
+	(*IndexAccounts)(nil),                // 26: korvel.account.IndexAccounts
+	(*Replay)(nil),                       // 27: korvel.account.Replay
+	(*SealProgress_Shard)(nil),           // 28: korvel.account.SealProgress.Shard
+	(*Upload_Entry)(nil),                 // 29: korvel.account.Upload.Entry
+	(*servicepb.Binding)(nil),            // 30: korvel.service.Binding
+	(*v1.RevocationStatus)(nil),          // 31: korvel.v1.RevocationStatus
+	(*v1.Device)(nil),                    // 32: korvel.v1.Device
+	(*v1.Membership)(nil),                // 33: korvel.v1.Membership
+	(*servicepb.PrepareJoin)(nil),        // 34: korvel.service.PrepareJoin
+	(*servicepb.JoinAttempt)(nil),        // 35: korvel.service.JoinAttempt
+	(*servicepb.Caller)(nil),             // 36: korvel.service.Caller
+	(*servicepb.Quota)(nil),              // 37: korvel.service.Quota
+	(*servicepb.VerifiedSignIn)(nil),     // 38: korvel.service.VerifiedSignIn
+	(*v1.InnerMessageRequest)(nil),       // 39: korvel.v1.InnerMessageRequest
+	(*v1.ReserveGenerationsRequest)(nil), // 40: korvel.v1.ReserveGenerationsRequest
+	(*v1.ClaimKeyPackageRequest)(nil),    // 41: korvel.v1.ClaimKeyPackageRequest
+	(*servicepb.PrepareJoinRequest)(nil), // 42: korvel.service.PrepareJoinRequest
+	(*servicepb.MembershipReports)(nil),  // 43: korvel.service.MembershipReports
+	(*servicepb.RestoreStep)(nil),        // 44: korvel.service.RestoreStep
+	(*servicepb.ChargeRequest)(nil),      // 45: korvel.service.ChargeRequest
+	(*servicepb.SetQuotaRequest)(nil),    // 46: korvel.service.SetQuotaRequest
+	(*v1.GetLinkResponse)(nil),           // 47: korvel.v1.GetLinkResponse
+	(*servicepb.Actor)(nil),              // 48: korvel.service.Actor
 }
 var file_internal_account_accountpb_account_proto_depIdxs = []int32{
-	28, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
+	30, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
 	3,  // 1: korvel.account.Account.leaves:type_name -> korvel.account.Bucket
 	3,  // 2: korvel.account.Account.intents:type_name -> korvel.account.Bucket
-	29, // 3: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
+	31, // 3: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
 	2,  // 4: korvel.account.Account.seals:type_name -> korvel.account.SealProgress
-	26, // 5: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
-	30, // 6: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
-	29, // 7: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
-	31, // 8: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
-	32, // 9: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
-	33, // 10: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
+	28, // 5: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
+	32, // 6: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
+	31, // 7: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
+	33, // 8: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
+	34, // 9: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
+	35, // 10: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
 	7,  // 11: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
-	34, // 12: korvel.account.Command.caller:type_name -> korvel.service.Caller
-	35, // 13: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
-	36, // 14: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
+	36, // 12: korvel.account.Command.caller:type_name -> korvel.service.Caller
+	37, // 13: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
+	38, // 14: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
 	14, // 15: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
 	15, // 16: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
 	13, // 17: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
-	37, // 18: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	39, // 18: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
 	16, // 19: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
 	17, // 20: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
-	38, // 21: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	40, // 21: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
 	18, // 22: korvel.account.Command.upload:type_name -> korvel.account.Upload
-	39, // 23: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
-	40, // 24: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
-	41, // 25: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
+	41, // 23: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
+	42, // 24: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
+	43, // 25: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
 	19, // 26: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
 	22, // 27: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
-	23, // 28: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
+	25, // 28: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
 	21, // 29: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
-	42, // 30: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
-	25, // 31: korvel.account.Command.replay:type_name -> korvel.account.Replay
+	44, // 30: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
+	27, // 31: korvel.account.Command.replay:type_name -> korvel.account.Replay
 	2,  // 32: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
-	43, // 33: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
-	44, // 34: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
-	24, // 35: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
-	5,  // 36: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	45, // 37: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	13, // 38: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	13, // 39: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	27, // 40: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	20, // 41: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	12, // 42: korvel.account.Replay.command:type_name -> korvel.account.Command
-	1,  // 43: korvel.account.Replay.outcome:type_name -> korvel.account.Account
-	10, // 44: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	45, // 33: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
+	46, // 34: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
+	26, // 35: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
+	23, // 36: korvel.account.Command.record_undo:type_name -> korvel.account.RecordUndo
+	24, // 37: korvel.account.Command.record_authentications:type_name -> korvel.account.Authentications
+	5,  // 38: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	47, // 39: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	13, // 40: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	13, // 41: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	29, // 42: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	20, // 43: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	48, // 44: korvel.account.Authentications.entries:type_name -> korvel.service.Actor
+	12, // 45: korvel.account.Replay.command:type_name -> korvel.account.Command
+	1,  // 46: korvel.account.Replay.outcome:type_name -> korvel.account.Account
+	10, // 47: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_account_accountpb_account_proto_init() }
@@ -2757,6 +2911,8 @@ func file_internal_account_accountpb_account_proto_init() {
 		(*Command_SetQuota)(nil),
 		(*Command_IndexAccounts)(nil),
 		(*Command_ReassignName)(nil),
+		(*Command_RecordUndo)(nil),
+		(*Command_RecordAuthentications)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2764,7 +2920,7 @@ func file_internal_account_accountpb_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_account_accountpb_account_proto_rawDesc), len(file_internal_account_accountpb_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,7 +29,15 @@ func (s *service) findUsers(ctx context.Context, query *servicepb.UserQuery) (*k
 	})(ctx, query)
 }
 
-func getAccount(reader shard.Reader, request *korvelv1.GetAccountRequest) (*korvelv1.AccountSummary, error) {
+func (s *service) getAccount(ctx context.Context, request *korvelv1.GetAccountRequest) (*korvelv1.AccountSummary, error) {
+	summary, err := newSnapshotHandler(s, readAccount)(ctx, request)
+	if len(summary.GetDevices()) > 0 {
+		s.addPresence(ctx, summary)
+	}
+	return summary, err
+}
+
+func readAccount(reader shard.Reader, request *korvelv1.GetAccountRequest) (*korvelv1.AccountSummary, error) {
 	summary, err := account.SummarizeAccount(reader, request.User)
 	if korvelv1.GetErrorCode(err) == korvelv1.Error_NOT_FOUND {
 		return &korvelv1.AccountSummary{}, nil

@@ -109,6 +109,7 @@ func (s *service) runSweeps(ctx context.Context) {
 		previous = current
 		s.logFailure(ctx, "resolve abandoned intents", s.resolveAttempts(ctx, abandoned))
 		s.logFailure(ctx, "expire rows", s.expireRows(ctx))
+		s.logFailure(ctx, "record authentications", s.recordAuthentications(ctx))
 	}
 }
 

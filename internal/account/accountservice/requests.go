@@ -59,6 +59,10 @@ func (c deviceCall) dispatchRequest(request *korvelv1.Request) (*korvelv1.Respon
 		return c.getRevocation(body.GetRevocation)
 	case *korvelv1.Request_ListDevices:
 		return c.listDevices()
+	case *korvelv1.Request_ListMembershipChanges:
+		return c.listChanges(body.ListMembershipChanges)
+	case *korvelv1.Request_UndoMembershipChanges:
+		return c.undoChanges(body.UndoMembershipChanges)
 	case *korvelv1.Request_ReserveGenerations:
 		return c.reserveGenerations(body.ReserveGenerations)
 	case *korvelv1.Request_UploadKeyPackages:
@@ -140,10 +144,13 @@ func (c deviceCall) getInnerGroup() (*korvelv1.Response, error) {
 
 func (c deviceCall) getRevocation(request *korvelv1.GetRevocationRequest) (*korvelv1.Response, error) {
 	listing := account.Listing{IsOnline: c.config.IsOnline(c.replica.ShardID(), c.caller.User), Layout: c.router.Layout()}
-	return readAuthorized(c, func(reader shard.Reader, _ *accountpb.Account) (*korvelv1.Response, error) {
-		status, err := account.GetRevocation(reader, c.caller.User, request, listing)
-		return &korvelv1.Response{Body: &korvelv1.Response_Revocation{Revocation: status}}, err
+	status, err := readAuthorized(c, func(reader shard.Reader, _ *accountpb.Account) (*korvelv1.RevocationStatus, error) {
+		return account.GetRevocation(reader, c.caller.User, request, listing)
 	})
+	if err == nil && request.CountChanges {
+		status.MembershipChangeCount = c.countChanges(request.DeviceKey)
+	}
+	return &korvelv1.Response{Body: &korvelv1.Response_Revocation{Revocation: status}}, err
 }
 
 func (c deviceCall) listDevices() (*korvelv1.Response, error) {

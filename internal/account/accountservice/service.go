@@ -96,6 +96,8 @@ type service struct {
 	// readSlots bounds the node's concurrent reads of up to 24 MiB, which a request of a few bytes starts.
 	readSlots chan struct{}
 
+	authentications authenticationBuffer
+
 	mutex  sync.Mutex
 	leader *leader
 }
@@ -194,7 +196,7 @@ func (s *service) HandleRequest(request shard.Request) {
 	case reassignName.Method:
 		reassignName.ServeInGoroutine(request, s.reassignName)
 	case GetAccount.Method:
-		GetAccount.ServeInGoroutine(request, newSnapshotHandler(s, getAccount))
+		GetAccount.ServeInGoroutine(request, s.getAccount)
 	case ReadAuditLog.Method:
 		ReadAuditLog.ServeInGoroutine(request, newSnapshotHandler(s, readAuditLog))
 	case DeactivateAccount.Method:
@@ -274,7 +276,11 @@ func (s *service) getDeviceState(ctx context.Context, caller *servicepb.Caller) 
 		return &servicepb.DeviceState{Error: servicepb.ConvertError(err)}, nil
 	}
 	return readLinearizably(ctx, s, func(reader shard.Reader) (*servicepb.DeviceState, error) {
-		return account.GetDeviceState(reader, caller), nil
+		state := account.GetDeviceState(reader, caller)
+		if state.State == korvelv1.Device_ACTIVE {
+			s.authentications.addCaller(caller)
+		}
+		return state, nil
 	})
 }
 

@@ -50,9 +50,11 @@ type Group struct {
 	// The highest epoch that has had an Escrow.
 	LastEscrowEpoch uint64 `protobuf:"varint,14,opt,name=last_escrow_epoch,json=lastEscrowEpoch,proto3" json:"last_escrow_epoch,omitempty"`
 	// Set from a restore until a member has rebuilt the group.
-	Rebuild       *Rebuild `protobuf:"bytes,30,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rebuild *Rebuild `protobuf:"bytes,30,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	// The number of the latest entry of the change log.
+	LastChangeNumber uint64 `protobuf:"varint,31,opt,name=last_change_number,json=lastChangeNumber,proto3" json:"last_change_number,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -188,6 +190,13 @@ func (x *Group) GetRebuild() *Rebuild {
 		return x.Rebuild
 	}
 	return nil
+}
+
+func (x *Group) GetLastChangeNumber() uint64 {
+	if x != nil {
+		return x.LastChangeNumber
+	}
+	return 0
 }
 
 // Rebuild is what a restored group needs before it accepts a message.
@@ -597,7 +606,9 @@ type Removal struct {
 	EvictBelowCount uint64 `protobuf:"varint,3,opt,name=evict_below_count,json=evictBelowCount,proto3" json:"evict_below_count,omitempty"`
 	IsDeactivated   bool   `protobuf:"varint,4,opt,name=is_deactivated,json=isDeactivated,proto3" json:"is_deactivated,omitempty"`
 	// The Remove proposal for the current epoch.
-	Proposal      []byte `protobuf:"bytes,5,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	Proposal []byte `protobuf:"bytes,5,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	// The membership has ended, and only the leaf remains.
+	IsExpelled    bool `protobuf:"varint,6,opt,name=is_expelled,json=isExpelled,proto3" json:"is_expelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +676,13 @@ func (x *Removal) GetProposal() []byte {
 		return x.Proposal
 	}
 	return nil
+}
+
+func (x *Removal) GetIsExpelled() bool {
+	if x != nil {
+		return x.IsExpelled
+	}
+	return false
 }
 
 // Minimum is the row of a user with a revocation. It applies to all groups of the shard.
@@ -875,9 +893,11 @@ type MemberChange struct {
 	// The user had no leaf before the commit.
 	IsNewLeaf bool `protobuf:"varint,6,opt,name=is_new_leaf,json=isNewLeaf,proto3" json:"is_new_leaf,omitempty"`
 	// The commit is another user's, and refreshes the leaf by an Update proposal.
-	IsDelegated   bool `protobuf:"varint,7,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDelegated bool `protobuf:"varint,7,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	// The Remove proposal is the committer's own.
+	IsRemovedByMember bool `protobuf:"varint,8,opt,name=is_removed_by_member,json=isRemovedByMember,proto3" json:"is_removed_by_member,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MemberChange) Reset() {
@@ -955,6 +975,13 @@ func (x *MemberChange) GetIsNewLeaf() bool {
 func (x *MemberChange) GetIsDelegated() bool {
 	if x != nil {
 		return x.IsDelegated
+	}
+	return false
+}
+
+func (x *MemberChange) GetIsRemovedByMember() bool {
+	if x != nil {
+		return x.IsRemovedByMember
 	}
 	return false
 }
@@ -1134,6 +1161,67 @@ func (x *RequestRemoval) GetIsImmediate() bool {
 	return false
 }
 
+// Expel ends the memberships of users. removals has an element for each of them who has a leaf.
+type Expel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Users         []string               `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
+	Removals      []*Removal             `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expel) Reset() {
+	*x = Expel{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expel) ProtoMessage() {}
+
+func (x *Expel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expel.ProtoReflect.Descriptor instead.
+func (*Expel) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Expel) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Expel) GetUsers() []string {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *Expel) GetRemovals() []*Removal {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
 // DepositEscrow stores escrow, unless the epoch has one or the group has another recipients_version.
 type DepositEscrow struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1146,7 +1234,7 @@ type DepositEscrow struct {
 
 func (x *DepositEscrow) Reset() {
 	*x = DepositEscrow{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1246,7 @@ func (x *DepositEscrow) String() string {
 func (*DepositEscrow) ProtoMessage() {}
 
 func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1259,7 @@ func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositEscrow.ProtoReflect.Descriptor instead.
 func (*DepositEscrow) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{13}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DepositEscrow) GetEpoch() uint64 {
@@ -1205,7 +1293,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1305,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1318,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{14}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Resolve) GetAttempts() []*servicepb.JoinAttempt {
@@ -1253,7 +1341,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1353,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1366,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{15}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Refuse) GetEpoch() uint64 {
@@ -1312,7 +1400,7 @@ type AcknowledgeReports struct {
 
 func (x *AcknowledgeReports) Reset() {
 	*x = AcknowledgeReports{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1412,7 @@ func (x *AcknowledgeReports) String() string {
 func (*AcknowledgeReports) ProtoMessage() {}
 
 func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1425,7 @@ func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeReports.ProtoReflect.Descriptor instead.
 func (*AcknowledgeReports) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{16}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcknowledgeReports) GetOutboxId() uint64 {
@@ -1358,7 +1446,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1458,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1471,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{17}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Expire) GetClock() uint32 {
@@ -1404,6 +1492,8 @@ func (x *Expire) GetRetentionSeconds() uint32 {
 type Command struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId []byte                 `protobuf:"bytes,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// Set if the command belongs in the change log.
+	Actor *servicepb.Actor `protobuf:"bytes,40,opt,name=actor,proto3" json:"actor,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Command_Commit
@@ -1417,6 +1507,7 @@ type Command struct {
 	//	*Command_FinishRebuild
 	//	*Command_Seal
 	//	*Command_DepositEscrow
+	//	*Command_Expel
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1424,7 +1515,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1527,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,12 +1540,19 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{18}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Command) GetGroupId() []byte {
 	if x != nil {
 		return x.GroupId
+	}
+	return nil
+}
+
+func (x *Command) GetActor() *servicepb.Actor {
+	if x != nil {
+		return x.Actor
 	}
 	return nil
 }
@@ -1565,6 +1663,15 @@ func (x *Command) GetDepositEscrow() *DepositEscrow {
 	return nil
 }
 
+func (x *Command) GetExpel() *Expel {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Expel); ok {
+			return x.Expel
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -1614,6 +1721,10 @@ type Command_DepositEscrow struct {
 	DepositEscrow *DepositEscrow `protobuf:"bytes,11,opt,name=deposit_escrow,json=depositEscrow,proto3,oneof"`
 }
 
+type Command_Expel struct {
+	Expel *Expel `protobuf:"bytes,41,opt,name=expel,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_RequestRemoval) isCommand_Body() {}
@@ -1636,11 +1747,13 @@ func (*Command_Seal) isCommand_Body() {}
 
 func (*Command_DepositEscrow) isCommand_Body() {}
 
+func (*Command_Expel) isCommand_Body() {}
+
 var File_internal_group_grouppb_group_proto protoreflect.FileDescriptor
 
 const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xec\x04\n" +
+	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\x9a\x05\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x13first_message_epoch\x18\x02 \x01(\x04R\x11firstMessageEpoch\x12%\n" +
@@ -1658,7 +1771,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x11escrow_user_count\x18\f \x01(\rR\x0fescrowUserCount\x12-\n" +
 	"\x12recipients_version\x18\r \x01(\x04R\x11recipientsVersion\x12*\n" +
 	"\x11last_escrow_epoch\x18\x0e \x01(\x04R\x0flastEscrowEpoch\x12/\n" +
-	"\arebuild\x18\x1e \x01(\v2\x15.korvel.group.RebuildR\arebuild\"o\n" +
+	"\arebuild\x18\x1e \x01(\v2\x15.korvel.group.RebuildR\arebuild\x12,\n" +
+	"\x12last_change_number\x18\x1f \x01(\x04R\x10lastChangeNumber\"o\n" +
 	"\aRebuild\x12)\n" +
 	"\x10restore_sequence\x18\x01 \x01(\x04R\x0frestoreSequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -1691,13 +1805,15 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x123\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\x04kind\x12#\n" +
 	"\rwelcome_index\x18\x04 \x01(\rR\fwelcomeIndex\x12+\n" +
-	"\x11eviction_sequence\x18\x05 \x01(\x04R\x10evictionSequence\"\xb5\x01\n" +
+	"\x11eviction_sequence\x18\x05 \x01(\x04R\x10evictionSequence\"\xd6\x01\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12'\n" +
 	"\x0fleaving_devices\x18\x02 \x03(\fR\x0eleavingDevices\x12*\n" +
 	"\x11evict_below_count\x18\x03 \x01(\x04R\x0fevictBelowCount\x12%\n" +
 	"\x0eis_deactivated\x18\x04 \x01(\bR\risDeactivated\x12\x1a\n" +
-	"\bproposal\x18\x05 \x01(\fR\bproposal\"U\n" +
+	"\bproposal\x18\x05 \x01(\fR\bproposal\x12\x1f\n" +
+	"\vis_expelled\x18\x06 \x01(\bR\n" +
+	"isExpelled\"U\n" +
 	"\aMinimum\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x1f\n" +
 	"\vdevice_keys\x18\x02 \x03(\fR\n" +
@@ -1712,7 +1828,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0elast_outbox_id\x18\x02 \x01(\x04R\flastOutboxId\x12.\n" +
 	"\x13delivered_outbox_id\x18\x03 \x01(\x04R\x11deliveredOutboxId\x12#\n" +
 	"\rexpiry_cutoff\x18\x04 \x01(\rR\fexpiryCutoff\x12 \n" +
-	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xa6\x02\n" +
+	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xd7\x02\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
@@ -1720,7 +1836,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\tjoin_kind\x18\x04 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\bjoinKind\x12#\n" +
 	"\rwelcome_index\x18\x05 \x01(\rR\fwelcomeIndex\x12\x1e\n" +
 	"\vis_new_leaf\x18\x06 \x01(\bR\tisNewLeaf\x12!\n" +
-	"\fis_delegated\x18\a \x01(\bR\visDelegated\"\xfe\x02\n" +
+	"\fis_delegated\x18\a \x01(\bR\visDelegated\x12/\n" +
+	"\x14is_removed_by_member\x18\b \x01(\bR\x11isRemovedByMember\"\xfe\x02\n" +
 	"\x06Commit\x12)\n" +
 	"\x06record\x18\x01 \x01(\v2\x11.korvel.v1.RecordR\x06record\x12'\n" +
 	"\x04next\x18\x02 \x01(\v2\x13.korvel.group.EpochR\x04next\x12\x12\n" +
@@ -1734,7 +1851,11 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0eRequestRemoval\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\aremoval\x18\x02 \x01(\v2\x15.korvel.group.RemovalR\aremoval\x12!\n" +
-	"\fis_immediate\x18\x03 \x01(\bR\visImmediate\"\x82\x01\n" +
+	"\fis_immediate\x18\x03 \x01(\bR\visImmediate\"f\n" +
+	"\x05Expel\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05users\x18\x02 \x03(\tR\x05users\x121\n" +
+	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\"\x82\x01\n" +
 	"\rDepositEscrow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\x12recipients_version\x18\x02 \x01(\x04R\x11recipientsVersion\x12,\n" +
@@ -1749,9 +1870,10 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\toutbox_id\x18\x01 \x01(\x04R\boutboxId\"K\n" +
 	"\x06Expire\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12+\n" +
-	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\xaf\x05\n" +
+	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\x89\x06\n" +
 	"\aCommand\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12.\n" +
+	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12+\n" +
+	"\x05actor\x18( \x01(\v2\x15.korvel.service.ActorR\x05actor\x12.\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.korvel.group.CommitH\x00R\x06commit\x12G\n" +
 	"\x0frequest_removal\x18\x03 \x01(\v2\x1c.korvel.group.RequestRemovalH\x00R\x0erequestRemoval\x12E\n" +
 	"\rcancel_rejoin\x18\x05 \x01(\v2\x1e.korvel.v1.CancelRejoinRequestH\x00R\fcancelRejoin\x121\n" +
@@ -1763,7 +1885,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0efinish_rebuild\x18\x1f \x01(\x04H\x00R\rfinishRebuild\x121\n" +
 	"\x04seal\x18\n" +
 	" \x01(\v2\x1b.korvel.service.SealRequestH\x00R\x04seal\x12D\n" +
-	"\x0edeposit_escrow\x18\v \x01(\v2\x1b.korvel.group.DepositEscrowH\x00R\rdepositEscrowB\x06\n" +
+	"\x0edeposit_escrow\x18\v \x01(\v2\x1b.korvel.group.DepositEscrowH\x00R\rdepositEscrow\x12+\n" +
+	"\x05expel\x18) \x01(\v2\x13.korvel.group.ExpelH\x00R\x05expelB\x06\n" +
 	"\x04bodyB.Z,korvel.example/korvel/internal/group/grouppbb\x06proto3"
 
 var (
@@ -1778,7 +1901,7 @@ func file_internal_group_grouppb_group_proto_rawDescGZIP() []byte {
 	return file_internal_group_grouppb_group_proto_rawDescData
 }
 
-var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*Group)(nil),                  // 0: korvel.group.Group
 	(*Rebuild)(nil),                // 1: korvel.group.Rebuild
@@ -1793,50 +1916,55 @@ var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*MemberChange)(nil),           // 10: korvel.group.MemberChange
 	(*Commit)(nil),                 // 11: korvel.group.Commit
 	(*RequestRemoval)(nil),         // 12: korvel.group.RequestRemoval
-	(*DepositEscrow)(nil),          // 13: korvel.group.DepositEscrow
-	(*Resolve)(nil),                // 14: korvel.group.Resolve
-	(*Refuse)(nil),                 // 15: korvel.group.Refuse
-	(*AcknowledgeReports)(nil),     // 16: korvel.group.AcknowledgeReports
-	(*Expire)(nil),                 // 17: korvel.group.Expire
-	(*Command)(nil),                // 18: korvel.group.Command
-	(v1.Membership_State)(0),       // 19: korvel.v1.Membership.State
-	(v1.GetJoinResponse_Kind)(0),   // 20: korvel.v1.GetJoinResponse.Kind
-	(*v1.Record)(nil),              // 21: korvel.v1.Record
-	(*servicepb.JoinAttempt)(nil),  // 22: korvel.service.JoinAttempt
-	(*v1.CancelRejoinRequest)(nil), // 23: korvel.v1.CancelRejoinRequest
-	(*servicepb.RestoreStep)(nil),  // 24: korvel.service.RestoreStep
-	(*servicepb.SealRequest)(nil),  // 25: korvel.service.SealRequest
+	(*Expel)(nil),                  // 13: korvel.group.Expel
+	(*DepositEscrow)(nil),          // 14: korvel.group.DepositEscrow
+	(*Resolve)(nil),                // 15: korvel.group.Resolve
+	(*Refuse)(nil),                 // 16: korvel.group.Refuse
+	(*AcknowledgeReports)(nil),     // 17: korvel.group.AcknowledgeReports
+	(*Expire)(nil),                 // 18: korvel.group.Expire
+	(*Command)(nil),                // 19: korvel.group.Command
+	(v1.Membership_State)(0),       // 20: korvel.v1.Membership.State
+	(v1.GetJoinResponse_Kind)(0),   // 21: korvel.v1.GetJoinResponse.Kind
+	(*v1.Record)(nil),              // 22: korvel.v1.Record
+	(*servicepb.JoinAttempt)(nil),  // 23: korvel.service.JoinAttempt
+	(*servicepb.Actor)(nil),        // 24: korvel.service.Actor
+	(*v1.CancelRejoinRequest)(nil), // 25: korvel.v1.CancelRejoinRequest
+	(*servicepb.RestoreStep)(nil),  // 26: korvel.service.RestoreStep
+	(*servicepb.SealRequest)(nil),  // 27: korvel.service.SealRequest
 }
 var file_internal_group_grouppb_group_proto_depIdxs = []int32{
 	1,  // 0: korvel.group.Group.rebuild:type_name -> korvel.group.Rebuild
-	19, // 1: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
+	20, // 1: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
 	5,  // 2: korvel.group.Member.joins:type_name -> korvel.group.Join
 	3,  // 3: korvel.group.Member.spans:type_name -> korvel.group.Span
-	20, // 4: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	19, // 5: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
-	20, // 6: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	21, // 7: korvel.group.Commit.record:type_name -> korvel.v1.Record
+	21, // 4: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	20, // 5: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
+	21, // 6: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	22, // 7: korvel.group.Commit.record:type_name -> korvel.v1.Record
 	2,  // 8: korvel.group.Commit.next:type_name -> korvel.group.Epoch
 	10, // 9: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
 	6,  // 10: korvel.group.Commit.removals:type_name -> korvel.group.Removal
 	6,  // 11: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
-	8,  // 12: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
-	22, // 13: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	11, // 14: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	12, // 15: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	23, // 16: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	14, // 17: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	15, // 18: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	16, // 19: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	17, // 20: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	24, // 21: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
-	25, // 22: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
-	13, // 23: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	6,  // 12: korvel.group.Expel.removals:type_name -> korvel.group.Removal
+	8,  // 13: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
+	23, // 14: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	24, // 15: korvel.group.Command.actor:type_name -> korvel.service.Actor
+	11, // 16: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	12, // 17: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
+	25, // 18: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	15, // 19: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	16, // 20: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	17, // 21: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	18, // 22: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	26, // 23: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	27, // 24: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	14, // 25: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	13, // 26: korvel.group.Command.expel:type_name -> korvel.group.Expel
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_group_grouppb_group_proto_init() }
@@ -1844,7 +1972,7 @@ func file_internal_group_grouppb_group_proto_init() {
 	if File_internal_group_grouppb_group_proto != nil {
 		return
 	}
-	file_internal_group_grouppb_group_proto_msgTypes[18].OneofWrappers = []any{
+	file_internal_group_grouppb_group_proto_msgTypes[19].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_RequestRemoval)(nil),
 		(*Command_CancelRejoin)(nil),
@@ -1856,6 +1984,7 @@ func file_internal_group_grouppb_group_proto_init() {
 		(*Command_FinishRebuild)(nil),
 		(*Command_Seal)(nil),
 		(*Command_DepositEscrow)(nil),
+		(*Command_Expel)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1863,7 +1992,7 @@ func file_internal_group_grouppb_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_group_grouppb_group_proto_rawDesc), len(file_internal_group_grouppb_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

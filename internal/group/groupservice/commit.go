@@ -257,7 +257,11 @@ func (c *handshakeCall) appendCommit() error {
 func (c *call) proposeAdmission(admission *group.Admission) (sequence uint64, err error) {
 	unixMs := time.Now().UnixMilli()
 	admission.Command.Record.UnixMs, admission.Command.Next.UnixMs = unixMs, unixMs
-	result, err := c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: &grouppb.Command_Commit{Commit: admission.Command}})
+	command := &grouppb.Command{GroupId: c.id[:], Body: &grouppb.Command_Commit{Commit: admission.Command}}
+	if group.NeedsActor(admission.Command) {
+		command.Actor = c.buildActor()
+	}
+	result, err := c.proposeCommand(c.ctx, command)
 	if err == nil {
 		c.epochs.storeEpoch(c.id, admission.Next)
 	}

@@ -28,13 +28,13 @@ func (c *call) requestLeave() error {
 	case member == nil:
 		return group.NewNotMemberError(c.id, c.caller.User)
 	case member.State == korvelv1.Membership_EVICTED:
-		return c.proposeCancelRejoin(c.caller.User)
+		return c.proposeCancelRejoin(c.caller.User, c.buildActor())
 	case slices.ContainsFunc(removal.LeavingDevices, func(key []byte) bool { return bytes.Equal(key, c.caller.DeviceKey) }):
 		return nil
 	}
 	kept := removal.LeavingDevices[max(0, len(removal.LeavingDevices)+1-korvelv1.MaxDevices):]
 	removal.LeavingDevices = append(kept, c.caller.DeviceKey)
-	return c.proposeRemoval(removal)
+	return c.proposeRemoval(removal, c.buildActor())
 }
 
 func (s *service) evictUser(ctx context.Context, request *servicepb.EvictRequest) (*servicepb.Empty, error) {
@@ -63,14 +63,14 @@ func (c *call) evictLeaf(request *servicepb.EvictRequest) error {
 	case err != nil:
 		return err
 	case member.GetState() == korvelv1.Membership_EVICTED && !request.MayRejoin:
-		return c.proposeCancelRejoin(request.User)
+		return c.proposeCancelRejoin(request.User, nil)
 	case member.GetState() != korvelv1.Membership_MEMBER || removal.IsDeactivated:
 		return nil
 	case request.MayRejoin && max(member.RevocationCount, removal.EvictBelowCount) >= request.RevocationCount:
 		return nil
 	}
 	removal.EvictBelowCount, removal.IsDeactivated = request.RevocationCount, !request.MayRejoin
-	return c.proposeRemoval(removal)
+	return c.proposeRemoval(removal, nil)
 }
 
 // readRemoval returns a new removal if none is pending.
@@ -84,14 +84,16 @@ func (c *call) readRemoval(user string) (member *grouppb.Member, removal *groupp
 	return member, removal, err
 }
 
-func (c *call) proposeRemoval(removal *grouppb.Removal) error {
+// proposeRemoval and proposeCancelRejoin take a nil actor for a request of the service.
+func (c *call) proposeRemoval(removal *grouppb.Removal, actor *servicepb.Actor) error {
 	var command *grouppb.RequestRemoval
 	_, epoch, err := c.loadMembership(removal.User)
 	if err == nil {
 		command, err = c.admitter.BuildRemoval(epoch, removal)
 	}
 	if err == nil {
-		_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: &grouppb.Command_RequestRemoval{RequestRemoval: command}})
+		body := &grouppb.Command_RequestRemoval{RequestRemoval: command}
+		_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Actor: actor, Body: body})
 	}
 	return err
 }
@@ -110,11 +112,11 @@ func (c *call) cancelRejoin(request *korvelv1.CancelRejoinRequest) error {
 	}); err != nil {
 		return err
 	}
-	return c.proposeCancelRejoin(request.User)
+	return c.proposeCancelRejoin(request.User, c.buildActor())
 }
 
-func (c *call) proposeCancelRejoin(user string) error {
+func (c *call) proposeCancelRejoin(user string, actor *servicepb.Actor) error {
 	body := &grouppb.Command_CancelRejoin{CancelRejoin: &korvelv1.CancelRejoinRequest{User: user}}
-	_, err := c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
+	_, err := c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Actor: actor, Body: body})
 	return err
 }

@@ -129,6 +129,12 @@ func (s *service) HandleRequest(request shard.Request) {
 		servicepb.Seal.ServeInGoroutine(request, s.sealGroups)
 	case servicepb.MethodRestore:
 		servicepb.Restore.ServeInGoroutine(request, s.executeRestoreStep)
+	case servicepb.CountChanges.Method:
+		servicepb.CountChanges.ServeInGoroutine(request, newChangeLogHandler(s, (*group.View).CountChanges))
+	case servicepb.ListChanges.Method:
+		servicepb.ListChanges.ServeInGoroutine(request, newChangeLogHandler(s, (*group.View).ListChanges))
+	case servicepb.UndoChanges.Method:
+		servicepb.UndoChanges.ServeInGoroutine(request, s.undoChanges)
 	case servicepb.MethodEvict:
 		servicepb.Evict.ServeInGoroutine(request, s.evictUser)
 	default:

@@ -378,8 +378,11 @@ type Device struct {
 	KeyPackage []byte `protobuf:"bytes,5,opt,name=key_package,json=keyPackage,proto3" json:"key_package,omitempty"`
 	// With REVOKED: the revocation count that its revocation produced.
 	RevocationCount uint64 `protobuf:"varint,6,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In an AccountSummary: when the device last opened a session, to a minute, and whether it has one now.
+	LastSeenUnixMs int64 `protobuf:"varint,7,opt,name=last_seen_unix_ms,json=lastSeenUnixMs,proto3" json:"last_seen_unix_ms,omitempty"`
+	Connected      bool  `protobuf:"varint,8,opt,name=connected,proto3" json:"connected,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Device) Reset() {
@@ -452,6 +455,20 @@ func (x *Device) GetRevocationCount() uint64 {
 		return x.RevocationCount
 	}
 	return 0
+}
+
+func (x *Device) GetLastSeenUnixMs() int64 {
+	if x != nil {
+		return x.LastSeenUnixMs
+	}
+	return 0
+}
+
+func (x *Device) GetConnected() bool {
+	if x != nil {
+		return x.Connected
+	}
+	return false
 }
 
 // AccountRecord is one entry of an account's log. Sequences are consecutive within an incarnation.
@@ -741,8 +758,11 @@ type RevocationStatus struct {
 	DelegatedCount uint32 `protobuf:"varint,12,opt,name=delegated_count,json=delegatedCount,proto3" json:"delegated_count,omitempty"`
 	// The incarnation of the latest restore that brought a stale leaf back. Only that undoes done.
 	ReopenedIncarnation uint64 `protobuf:"varint,20,opt,name=reopened_incarnation,json=reopenedIncarnation,proto3" json:"reopened_incarnation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The device's adds, removals and leaves within the retention period. Present if count_changes was set
+	// and every group shard answered.
+	MembershipChangeCount *uint32 `protobuf:"varint,21,opt,name=membership_change_count,json=membershipChangeCount,proto3,oneof" json:"membership_change_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RevocationStatus) Reset() {
@@ -862,6 +882,13 @@ func (x *RevocationStatus) GetDelegatedCount() uint32 {
 func (x *RevocationStatus) GetReopenedIncarnation() uint64 {
 	if x != nil {
 		return x.ReopenedIncarnation
+	}
+	return 0
+}
+
+func (x *RevocationStatus) GetMembershipChangeCount() uint32 {
+	if x != nil && x.MembershipChangeCount != nil {
+		return *x.MembershipChangeCount
 	}
 	return 0
 }
@@ -1602,6 +1629,7 @@ type GetRevocationRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DeviceKey     []byte                 `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
 	ListPending   bool                   `protobuf:"varint,2,opt,name=list_pending,json=listPending,proto3" json:"list_pending,omitempty"`
+	CountChanges  bool                   `protobuf:"varint,3,opt,name=count_changes,json=countChanges,proto3" json:"count_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1646,6 +1674,13 @@ func (x *GetRevocationRequest) GetDeviceKey() []byte {
 func (x *GetRevocationRequest) GetListPending() bool {
 	if x != nil {
 		return x.ListPending
+	}
+	return false
+}
+
+func (x *GetRevocationRequest) GetCountChanges() bool {
+	if x != nil {
+		return x.CountChanges
 	}
 	return false
 }
@@ -2158,7 +2193,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x04LINK\x10\x02\x12\n" +
 	"\n" +
 	"\x06REVOKE\x10\x03\x12\v\n" +
-	"\aRECOVER\x10\x04\"\x91\x02\n" +
+	"\aRECOVER\x10\x04\"\xda\x02\n" +
 	"\x06Device\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
@@ -2166,7 +2201,9 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12\x1f\n" +
 	"\vkey_package\x18\x05 \x01(\fR\n" +
 	"keyPackage\x12)\n" +
-	"\x10revocation_count\x18\x06 \x01(\x04R\x0frevocationCount\">\n" +
+	"\x10revocation_count\x18\x06 \x01(\x04R\x0frevocationCount\x12)\n" +
+	"\x11last_seen_unix_ms\x18\a \x01(\x03R\x0elastSeenUnixMs\x12\x1c\n" +
+	"\tconnected\x18\b \x01(\bR\tconnected\">\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aLINKING\x10\x01\x12\n" +
@@ -2222,7 +2259,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10AWAITING_REFRESH\x10\x02\x12\x13\n" +
 	"\x0fJOIN_UNRESOLVED\x10\x03\x12\x15\n" +
 	"\x11EVICTION_PROPOSED\x10\x04\x12\x11\n" +
-	"\rAWAITING_SEAL\x10\x05\"\xff\x03\n" +
+	"\rAWAITING_SEAL\x10\x05\"\xd8\x04\n" +
 	"\x10RevocationStatus\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x1d\n" +
 	"\n" +
@@ -2238,7 +2275,9 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	" \x01(\bR\x06sealed\x12%\n" +
 	"\x0eunsealed_count\x18\v \x01(\rR\runsealedCount\x12'\n" +
 	"\x0fdelegated_count\x18\f \x01(\rR\x0edelegatedCount\x121\n" +
-	"\x14reopened_incarnation\x18\x14 \x01(\x04R\x13reopenedIncarnation\"\xae\x04\n" +
+	"\x14reopened_incarnation\x18\x14 \x01(\x04R\x13reopenedIncarnation\x12;\n" +
+	"\x17membership_change_count\x18\x15 \x01(\rH\x00R\x15membershipChangeCount\x88\x01\x01B\x1a\n" +
+	"\x18_membership_change_count\"\xae\x04\n" +
 	"\rAccountUpdate\x12#\n" +
 	"\rhead_sequence\x18\x01 \x01(\x04R\fheadSequence\x122\n" +
 	"\arecords\x18\x02 \x03(\v2\x18.korvel.v1.AccountRecordR\arecords\x128\n" +
@@ -2300,11 +2339,12 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12@\n" +
 	"\finner_commit\x18\x03 \x01(\v2\x1d.korvel.v1.InnerCommitRequestR\vinnerCommit\x121\n" +
-	"\x04sync\x18\x04 \x01(\v2\x1d.korvel.v1.SyncAccountRequestR\x04sync\"X\n" +
+	"\x04sync\x18\x04 \x01(\v2\x1d.korvel.v1.SyncAccountRequestR\x04sync\"}\n" +
 	"\x14GetRevocationRequest\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12!\n" +
-	"\flist_pending\x18\x02 \x01(\bR\vlistPending\"\x14\n" +
+	"\flist_pending\x18\x02 \x01(\bR\vlistPending\x12#\n" +
+	"\rcount_changes\x18\x03 \x01(\bR\fcountChanges\"\x14\n" +
 	"\x12ListDevicesRequest\"\x8f\x01\n" +
 	"\x13ListDevicesResponse\x12+\n" +
 	"\adevices\x18\x01 \x03(\v2\x11.korvel.v1.DeviceR\adevices\x12)\n" +
@@ -2415,6 +2455,7 @@ func file_proto_korvel_v1_account_proto_init() {
 	if File_proto_korvel_v1_account_proto != nil {
 		return
 	}
+	file_proto_korvel_v1_account_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

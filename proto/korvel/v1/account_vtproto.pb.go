@@ -52,6 +52,8 @@ func (m *Device) CloneVT() *Device {
 	r.State = m.State
 	r.CreatedUnixMs = m.CreatedUnixMs
 	r.RevocationCount = m.RevocationCount
+	r.LastSeenUnixMs = m.LastSeenUnixMs
+	r.Connected = m.Connected
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -186,6 +188,10 @@ func (m *RevocationStatus) CloneVT() *RevocationStatus {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Pending = tmpContainer
+	}
+	if rhs := m.MembershipChangeCount; rhs != nil {
+		tmpVal := *rhs
+		r.MembershipChangeCount = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -505,6 +511,7 @@ func (m *GetRevocationRequest) CloneVT() *GetRevocationRequest {
 	}
 	r := new(GetRevocationRequest)
 	r.ListPending = m.ListPending
+	r.CountChanges = m.CountChanges
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -801,6 +808,21 @@ func (m *Device) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Connected {
+		i--
+		if m.Connected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.LastSeenUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSeenUnixMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.RevocationCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationCount))
 		i--
@@ -1079,6 +1101,13 @@ func (m *RevocationStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MembershipChangeCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MembershipChangeCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.ReopenedIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReopenedIncarnation))
@@ -1891,6 +1920,16 @@ func (m *GetRevocationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CountChanges {
+		i--
+		if m.CountChanges {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ListPending {
 		i--
 		if m.ListPending {
@@ -2396,6 +2435,12 @@ func (m *Device) SizeVT() (n int) {
 	if m.RevocationCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationCount))
 	}
+	if m.LastSeenUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSeenUnixMs))
+	}
+	if m.Connected {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2537,6 +2582,9 @@ func (m *RevocationStatus) SizeVT() (n int) {
 	}
 	if m.ReopenedIncarnation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReopenedIncarnation))
+	}
+	if m.MembershipChangeCount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MembershipChangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2820,6 +2868,9 @@ func (m *GetRevocationRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ListPending {
+		n += 2
+	}
+	if m.CountChanges {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3311,6 +3362,45 @@ func (m *Device) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSeenUnixMs", wireType)
+			}
+			m.LastSeenUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSeenUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Connected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Connected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4205,6 +4295,26 @@ func (m *RevocationStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipChangeCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MembershipChangeCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6102,6 +6212,26 @@ func (m *GetRevocationRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ListPending = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountChanges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CountChanges = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,21 +34,23 @@ const (
 	AuditEntry_REVOCATION_DONE         AuditEntry_Action = 7
 	AuditEntry_RECOVERED               AuditEntry_Action = 8
 	AuditEntry_DEACTIVATED             AuditEntry_Action = 9
+	AuditEntry_ADDITIONS_UNDONE        AuditEntry_Action = 12
 )
 
 // Enum value maps for AuditEntry_Action.
 var (
 	AuditEntry_Action_name = map[int32]string{
-		0: "UNSPECIFIED",
-		1: "ENROLLED",
-		2: "LINK_REQUESTED",
-		3: "LINKED",
-		4: "REVOKED",
-		5: "REVOCATION_ACKNOWLEDGED",
-		6: "EVICTION_PROPOSED",
-		7: "REVOCATION_DONE",
-		8: "RECOVERED",
-		9: "DEACTIVATED",
+		0:  "UNSPECIFIED",
+		1:  "ENROLLED",
+		2:  "LINK_REQUESTED",
+		3:  "LINKED",
+		4:  "REVOKED",
+		5:  "REVOCATION_ACKNOWLEDGED",
+		6:  "EVICTION_PROPOSED",
+		7:  "REVOCATION_DONE",
+		8:  "RECOVERED",
+		9:  "DEACTIVATED",
+		12: "ADDITIONS_UNDONE",
 	}
 	AuditEntry_Action_value = map[string]int32{
 		"UNSPECIFIED":             0,
@@ -61,6 +63,7 @@ var (
 		"REVOCATION_DONE":         7,
 		"RECOVERED":               8,
 		"DEACTIVATED":             9,
+		"ADDITIONS_UNDONE":        12,
 	}
 )
 
@@ -393,6 +396,7 @@ type GetDeviceRevocationRequest struct {
 	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	DeviceKey     []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
 	ListPending   bool                   `protobuf:"varint,3,opt,name=list_pending,json=listPending,proto3" json:"list_pending,omitempty"`
+	CountChanges  bool                   `protobuf:"varint,4,opt,name=count_changes,json=countChanges,proto3" json:"count_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +448,13 @@ func (x *GetDeviceRevocationRequest) GetDeviceKey() []byte {
 func (x *GetDeviceRevocationRequest) GetListPending() bool {
 	if x != nil {
 		return x.ListPending
+	}
+	return false
+}
+
+func (x *GetDeviceRevocationRequest) GetCountChanges() bool {
+	if x != nil {
+		return x.CountChanges
 	}
 	return false
 }
@@ -503,9 +514,12 @@ type AuditEntry struct {
 	ActorDeviceKey []byte `protobuf:"bytes,5,opt,name=actor_device_key,json=actorDeviceKey,proto3" json:"actor_device_key,omitempty"`
 	Administrator  string `protobuf:"bytes,6,opt,name=administrator,proto3" json:"administrator,omitempty"`
 	// Orders the entries of all shards, by byte comparison.
-	Cursor        []byte `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor []byte `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// With ADDITIONS_UNDONE.
+	GroupId          []byte `protobuf:"bytes,10,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	RemovedUserCount uint32 `protobuf:"varint,11,opt,name=removed_user_count,json=removedUserCount,proto3" json:"removed_user_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AuditEntry) Reset() {
@@ -585,6 +599,20 @@ func (x *AuditEntry) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *AuditEntry) GetGroupId() []byte {
+	if x != nil {
+		return x.GroupId
+	}
+	return nil
+}
+
+func (x *AuditEntry) GetRemovedUserCount() uint32 {
+	if x != nil {
+		return x.RemovedUserCount
+	}
+	return 0
 }
 
 type ReadAuditLogRequest struct {
@@ -1074,14 +1102,15 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\x13RevokeDeviceRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
-	"device_key\x18\x02 \x01(\fR\tdeviceKey\"r\n" +
+	"device_key\x18\x02 \x01(\fR\tdeviceKey\"\x97\x01\n" +
 	"\x1aGetDeviceRevocationRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12!\n" +
-	"\flist_pending\x18\x03 \x01(\bR\vlistPending\".\n" +
+	"\flist_pending\x18\x03 \x01(\bR\vlistPending\x12#\n" +
+	"\rcount_changes\x18\x04 \x01(\bR\fcountChanges\".\n" +
 	"\x18DeactivateAccountRequest\x12\x12\n" +
-	"\x04user\x18\x01 \x01(\tR\x04user\"\xb6\x03\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\"\x95\x04\n" +
 	"\n" +
 	"AuditEntry\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x124\n" +
@@ -1091,7 +1120,10 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"device_key\x18\x04 \x01(\fR\tdeviceKey\x12(\n" +
 	"\x10actor_device_key\x18\x05 \x01(\fR\x0eactorDeviceKey\x12$\n" +
 	"\radministrator\x18\x06 \x01(\tR\radministrator\x12\x16\n" +
-	"\x06cursor\x18\a \x01(\fR\x06cursor\"\xbd\x01\n" +
+	"\x06cursor\x18\a \x01(\fR\x06cursor\x12\x19\n" +
+	"\bgroup_id\x18\n" +
+	" \x01(\fR\agroupId\x12,\n" +
+	"\x12removed_user_count\x18\v \x01(\rR\x10removedUserCount\"\xd3\x01\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bENROLLED\x10\x01\x12\x12\n" +
@@ -1103,7 +1135,8 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\x11EVICTION_PROPOSED\x10\x06\x12\x13\n" +
 	"\x0fREVOCATION_DONE\x10\a\x12\r\n" +
 	"\tRECOVERED\x10\b\x12\x0f\n" +
-	"\vDEACTIVATED\x10\t\"d\n" +
+	"\vDEACTIVATED\x10\t\x12\x14\n" +
+	"\x10ADDITIONS_UNDONE\x10\f\"d\n" +
 	"\x13ReadAuditLogRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12#\n" +
 	"\rbefore_cursor\x18\x02 \x01(\fR\fbeforeCursor\x12\x14\n" +

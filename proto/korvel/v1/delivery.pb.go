@@ -728,6 +728,8 @@ type Request struct {
 	//	*Request_UploadKeyPackages
 	//	*Request_ClaimKeyPackage
 	//	*Request_CountKeyPackages
+	//	*Request_ListMembershipChanges
+	//	*Request_UndoMembershipChanges
 	//	*Request_CreateGroup
 	//	*Request_ProposeUpdate
 	//	*Request_Fetch
@@ -990,6 +992,24 @@ func (x *Request) GetCountKeyPackages() *CountKeyPackagesRequest {
 	return nil
 }
 
+func (x *Request) GetListMembershipChanges() *ListMembershipChangesRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ListMembershipChanges); ok {
+			return x.ListMembershipChanges
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetUndoMembershipChanges() *UndoMembershipChangesRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_UndoMembershipChanges); ok {
+			return x.UndoMembershipChanges
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetCreateGroup() *CreateGroupRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_CreateGroup); ok {
@@ -1182,6 +1202,14 @@ type Request_CountKeyPackages struct {
 	CountKeyPackages *CountKeyPackagesRequest `protobuf:"bytes,23,opt,name=count_key_packages,json=countKeyPackages,proto3,oneof"`
 }
 
+type Request_ListMembershipChanges struct {
+	ListMembershipChanges *ListMembershipChangesRequest `protobuf:"bytes,27,opt,name=list_membership_changes,json=listMembershipChanges,proto3,oneof"`
+}
+
+type Request_UndoMembershipChanges struct {
+	UndoMembershipChanges *UndoMembershipChangesRequest `protobuf:"bytes,28,opt,name=undo_membership_changes,json=undoMembershipChanges,proto3,oneof"`
+}
+
 type Request_CreateGroup struct {
 	CreateGroup *CreateGroupRequest `protobuf:"bytes,30,opt,name=create_group,json=createGroup,proto3,oneof"`
 }
@@ -1270,6 +1298,10 @@ func (*Request_ClaimKeyPackage) isRequest_Body() {}
 
 func (*Request_CountKeyPackages) isRequest_Body() {}
 
+func (*Request_ListMembershipChanges) isRequest_Body() {}
+
+func (*Request_UndoMembershipChanges) isRequest_Body() {}
+
 func (*Request_CreateGroup) isRequest_Body() {}
 
 func (*Request_ProposeUpdate) isRequest_Body() {}
@@ -1322,6 +1354,8 @@ type Response struct {
 	//	*Response_Subscribe
 	//	*Response_Unseal
 	//	*Response_Escrow
+	//	*Response_MembershipChanges
+	//	*Response_Undo
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1549,6 +1583,24 @@ func (x *Response) GetEscrow() *GetEscrowResponse {
 	return nil
 }
 
+func (x *Response) GetMembershipChanges() *ListMembershipChangesResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_MembershipChanges); ok {
+			return x.MembershipChanges
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetUndo() *UndoMembershipChangesResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Undo); ok {
+			return x.Undo
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -1629,6 +1681,14 @@ type Response_Escrow struct {
 	Escrow *GetEscrowResponse `protobuf:"bytes,20,opt,name=escrow,proto3,oneof"`
 }
 
+type Response_MembershipChanges struct {
+	MembershipChanges *ListMembershipChangesResponse `protobuf:"bytes,27,opt,name=membership_changes,json=membershipChanges,proto3,oneof"`
+}
+
+type Response_Undo struct {
+	Undo *UndoMembershipChangesResponse `protobuf:"bytes,28,opt,name=undo,proto3,oneof"`
+}
+
 func (*Response_Error) isResponse_Body() {}
 
 func (*Response_Send) isResponse_Body() {}
@@ -1667,11 +1727,15 @@ func (*Response_Unseal) isResponse_Body() {}
 
 func (*Response_Escrow) isResponse_Body() {}
 
+func (*Response_MembershipChanges) isResponse_Body() {}
+
+func (*Response_Undo) isResponse_Body() {}
+
 var File_proto_korvel_v1_delivery_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\n" +
-	"\x1eproto/korvel/v1/delivery.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xed\x01\n" +
+	"\x1eproto/korvel/v1/delivery.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\x1a'proto/korvel/v1/membership_change.proto\"\xed\x01\n" +
 	"\vClientFrame\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.korvel.v1.RequestR\brequests\x12/\n" +
 	"\x13compressed_requests\x18\x02 \x01(\fR\x12compressedRequests\x12/\n" +
@@ -1719,7 +1783,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\x12%\n" +
 	"\x0ehome_addresses\x18\f \x03(\tR\rhomeAddresses\"\x15\n" +
 	"\x13CloseSessionRequest\"\r\n" +
-	"\vPingRequest\"\xb1\x11\n" +
+	"\vPingRequest\"\xf7\x12\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1747,7 +1811,9 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x13reserve_generations\x18\x14 \x01(\v2$.korvel.v1.ReserveGenerationsRequestH\x00R\x12reserveGenerations\x12U\n" +
 	"\x13upload_key_packages\x18\x15 \x01(\v2#.korvel.v1.UploadKeyPackagesRequestH\x00R\x11uploadKeyPackages\x12O\n" +
 	"\x11claim_key_package\x18\x16 \x01(\v2!.korvel.v1.ClaimKeyPackageRequestH\x00R\x0fclaimKeyPackage\x12R\n" +
-	"\x12count_key_packages\x18\x17 \x01(\v2\".korvel.v1.CountKeyPackagesRequestH\x00R\x10countKeyPackages\x12B\n" +
+	"\x12count_key_packages\x18\x17 \x01(\v2\".korvel.v1.CountKeyPackagesRequestH\x00R\x10countKeyPackages\x12a\n" +
+	"\x17list_membership_changes\x18\x1b \x01(\v2'.korvel.v1.ListMembershipChangesRequestH\x00R\x15listMembershipChanges\x12a\n" +
+	"\x17undo_membership_changes\x18\x1c \x01(\v2'.korvel.v1.UndoMembershipChangesRequestH\x00R\x15undoMembershipChanges\x12B\n" +
 	"\fcreate_group\x18\x1e \x01(\v2\x1d.korvel.v1.CreateGroupRequestH\x00R\vcreateGroup\x12H\n" +
 	"\x0epropose_update\x18\x1f \x01(\v2\x1f.korvel.v1.ProposeUpdateRequestH\x00R\rproposeUpdate\x12/\n" +
 	"\x05fetch\x18  \x01(\v2\x17.korvel.v1.FetchRequestH\x00R\x05fetch\x126\n" +
@@ -1761,7 +1827,8 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x0edeposit_escrow\x18( \x01(\v2\x1f.korvel.v1.DepositEscrowRequestH\x00R\rdepositEscrow\x12<\n" +
 	"\n" +
 	"get_escrow\x18) \x01(\v2\x1b.korvel.v1.GetEscrowRequestH\x00R\tgetEscrowB\x06\n" +
-	"\x04body\"\xc8\t\n" +
+	"\x04body\"\xe3\n" +
+	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x1a.korvel.v1.GenerationRangeR\vgenerations\x12(\n" +
@@ -1788,7 +1855,9 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\frepair_lease\x18\x12 \x01(\v2\x1e.korvel.v1.LeaseRepairResponseH\x00R\vrepairLease\x12<\n" +
 	"\tsubscribe\x18\x19 \x01(\v2\x1c.korvel.v1.SubscribeResponseH\x00R\tsubscribe\x128\n" +
 	"\x06unseal\x18\x13 \x01(\v2\x1e.korvel.v1.AwaitUnsealResponseH\x00R\x06unseal\x126\n" +
-	"\x06escrow\x18\x14 \x01(\v2\x1c.korvel.v1.GetEscrowResponseH\x00R\x06escrowB\x06\n" +
+	"\x06escrow\x18\x14 \x01(\v2\x1c.korvel.v1.GetEscrowResponseH\x00R\x06escrow\x12Y\n" +
+	"\x12membership_changes\x18\x1b \x01(\v2(.korvel.v1.ListMembershipChangesResponseH\x00R\x11membershipChanges\x12>\n" +
+	"\x04undo\x18\x1c \x01(\v2(.korvel.v1.UndoMembershipChangesResponseH\x00R\x04undoB\x06\n" +
 	"\x04bodyB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
 
 var (
@@ -1805,68 +1874,72 @@ func file_proto_korvel_v1_delivery_proto_rawDescGZIP() []byte {
 
 var file_proto_korvel_v1_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_proto_korvel_v1_delivery_proto_goTypes = []any{
-	(*ClientFrame)(nil),               // 0: korvel.v1.ClientFrame
-	(*Fragment)(nil),                  // 1: korvel.v1.Fragment
-	(*ServerFrame)(nil),               // 2: korvel.v1.ServerFrame
-	(*Isolation)(nil),                 // 3: korvel.v1.Isolation
-	(*UploadProgress)(nil),            // 4: korvel.v1.UploadProgress
-	(*Hello)(nil),                     // 5: korvel.v1.Hello
-	(*SessionEnd)(nil),                // 6: korvel.v1.SessionEnd
-	(*AuthenticateRequest)(nil),       // 7: korvel.v1.AuthenticateRequest
-	(*AuthenticateResponse)(nil),      // 8: korvel.v1.AuthenticateResponse
-	(*CloseSessionRequest)(nil),       // 9: korvel.v1.CloseSessionRequest
-	(*PingRequest)(nil),               // 10: korvel.v1.PingRequest
-	(*Request)(nil),                   // 11: korvel.v1.Request
-	(*Response)(nil),                  // 12: korvel.v1.Response
-	(*GroupUpdate)(nil),               // 13: korvel.v1.GroupUpdate
-	(*AccountUpdate)(nil),             // 14: korvel.v1.AccountUpdate
-	(*Error)(nil),                     // 15: korvel.v1.Error
-	(Device_State)(0),                 // 16: korvel.v1.Device.State
-	(*SendRequest)(nil),               // 17: korvel.v1.SendRequest
-	(*CommitRequest)(nil),             // 18: korvel.v1.CommitRequest
-	(*SubscribeRequest)(nil),          // 19: korvel.v1.SubscribeRequest
-	(*EnrolRequest)(nil),              // 20: korvel.v1.EnrolRequest
-	(*RequestLinkRequest)(nil),        // 21: korvel.v1.RequestLinkRequest
-	(*GetLinkRequest)(nil),            // 22: korvel.v1.GetLinkRequest
-	(*InnerCommitRequest)(nil),        // 23: korvel.v1.InnerCommitRequest
-	(*InnerMessageRequest)(nil),       // 24: korvel.v1.InnerMessageRequest
-	(*GetInnerGroupRequest)(nil),      // 25: korvel.v1.GetInnerGroupRequest
-	(*SyncAccountRequest)(nil),        // 26: korvel.v1.SyncAccountRequest
-	(*RevokeRequest)(nil),             // 27: korvel.v1.RevokeRequest
-	(*GetRevocationRequest)(nil),      // 28: korvel.v1.GetRevocationRequest
-	(*ListDevicesRequest)(nil),        // 29: korvel.v1.ListDevicesRequest
-	(*ReserveGenerationsRequest)(nil), // 30: korvel.v1.ReserveGenerationsRequest
-	(*UploadKeyPackagesRequest)(nil),  // 31: korvel.v1.UploadKeyPackagesRequest
-	(*ClaimKeyPackageRequest)(nil),    // 32: korvel.v1.ClaimKeyPackageRequest
-	(*CountKeyPackagesRequest)(nil),   // 33: korvel.v1.CountKeyPackagesRequest
-	(*CreateGroupRequest)(nil),        // 34: korvel.v1.CreateGroupRequest
-	(*ProposeUpdateRequest)(nil),      // 35: korvel.v1.ProposeUpdateRequest
-	(*FetchRequest)(nil),              // 36: korvel.v1.FetchRequest
-	(*GetJoinRequest)(nil),            // 37: korvel.v1.GetJoinRequest
-	(*GetTreeRequest)(nil),            // 38: korvel.v1.GetTreeRequest
-	(*GetGroupInfoRequest)(nil),       // 39: korvel.v1.GetGroupInfoRequest
-	(*LeaveRequest)(nil),              // 40: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),       // 41: korvel.v1.CancelRejoinRequest
-	(*LeaseRepairRequest)(nil),        // 42: korvel.v1.LeaseRepairRequest
-	(*AwaitUnsealRequest)(nil),        // 43: korvel.v1.AwaitUnsealRequest
-	(*DepositEscrowRequest)(nil),      // 44: korvel.v1.DepositEscrowRequest
-	(*GetEscrowRequest)(nil),          // 45: korvel.v1.GetEscrowRequest
-	(*GenerationRange)(nil),           // 46: korvel.v1.GenerationRange
-	(*SendResponse)(nil),              // 47: korvel.v1.SendResponse
-	(*CommitResponse)(nil),            // 48: korvel.v1.CommitResponse
-	(*GetLinkResponse)(nil),           // 49: korvel.v1.GetLinkResponse
-	(*RevocationStatus)(nil),          // 50: korvel.v1.RevocationStatus
-	(*ListDevicesResponse)(nil),       // 51: korvel.v1.ListDevicesResponse
-	(*ClaimKeyPackageResponse)(nil),   // 52: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesResponse)(nil),  // 53: korvel.v1.CountKeyPackagesResponse
-	(*FetchResponse)(nil),             // 54: korvel.v1.FetchResponse
-	(*GetJoinResponse)(nil),           // 55: korvel.v1.GetJoinResponse
-	(*GetTreeResponse)(nil),           // 56: korvel.v1.GetTreeResponse
-	(*GetGroupInfoResponse)(nil),      // 57: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairResponse)(nil),       // 58: korvel.v1.LeaseRepairResponse
-	(*SubscribeResponse)(nil),         // 59: korvel.v1.SubscribeResponse
-	(*AwaitUnsealResponse)(nil),       // 60: korvel.v1.AwaitUnsealResponse
-	(*GetEscrowResponse)(nil),         // 61: korvel.v1.GetEscrowResponse
+	(*ClientFrame)(nil),                   // 0: korvel.v1.ClientFrame
+	(*Fragment)(nil),                      // 1: korvel.v1.Fragment
+	(*ServerFrame)(nil),                   // 2: korvel.v1.ServerFrame
+	(*Isolation)(nil),                     // 3: korvel.v1.Isolation
+	(*UploadProgress)(nil),                // 4: korvel.v1.UploadProgress
+	(*Hello)(nil),                         // 5: korvel.v1.Hello
+	(*SessionEnd)(nil),                    // 6: korvel.v1.SessionEnd
+	(*AuthenticateRequest)(nil),           // 7: korvel.v1.AuthenticateRequest
+	(*AuthenticateResponse)(nil),          // 8: korvel.v1.AuthenticateResponse
+	(*CloseSessionRequest)(nil),           // 9: korvel.v1.CloseSessionRequest
+	(*PingRequest)(nil),                   // 10: korvel.v1.PingRequest
+	(*Request)(nil),                       // 11: korvel.v1.Request
+	(*Response)(nil),                      // 12: korvel.v1.Response
+	(*GroupUpdate)(nil),                   // 13: korvel.v1.GroupUpdate
+	(*AccountUpdate)(nil),                 // 14: korvel.v1.AccountUpdate
+	(*Error)(nil),                         // 15: korvel.v1.Error
+	(Device_State)(0),                     // 16: korvel.v1.Device.State
+	(*SendRequest)(nil),                   // 17: korvel.v1.SendRequest
+	(*CommitRequest)(nil),                 // 18: korvel.v1.CommitRequest
+	(*SubscribeRequest)(nil),              // 19: korvel.v1.SubscribeRequest
+	(*EnrolRequest)(nil),                  // 20: korvel.v1.EnrolRequest
+	(*RequestLinkRequest)(nil),            // 21: korvel.v1.RequestLinkRequest
+	(*GetLinkRequest)(nil),                // 22: korvel.v1.GetLinkRequest
+	(*InnerCommitRequest)(nil),            // 23: korvel.v1.InnerCommitRequest
+	(*InnerMessageRequest)(nil),           // 24: korvel.v1.InnerMessageRequest
+	(*GetInnerGroupRequest)(nil),          // 25: korvel.v1.GetInnerGroupRequest
+	(*SyncAccountRequest)(nil),            // 26: korvel.v1.SyncAccountRequest
+	(*RevokeRequest)(nil),                 // 27: korvel.v1.RevokeRequest
+	(*GetRevocationRequest)(nil),          // 28: korvel.v1.GetRevocationRequest
+	(*ListDevicesRequest)(nil),            // 29: korvel.v1.ListDevicesRequest
+	(*ReserveGenerationsRequest)(nil),     // 30: korvel.v1.ReserveGenerationsRequest
+	(*UploadKeyPackagesRequest)(nil),      // 31: korvel.v1.UploadKeyPackagesRequest
+	(*ClaimKeyPackageRequest)(nil),        // 32: korvel.v1.ClaimKeyPackageRequest
+	(*CountKeyPackagesRequest)(nil),       // 33: korvel.v1.CountKeyPackagesRequest
+	(*ListMembershipChangesRequest)(nil),  // 34: korvel.v1.ListMembershipChangesRequest
+	(*UndoMembershipChangesRequest)(nil),  // 35: korvel.v1.UndoMembershipChangesRequest
+	(*CreateGroupRequest)(nil),            // 36: korvel.v1.CreateGroupRequest
+	(*ProposeUpdateRequest)(nil),          // 37: korvel.v1.ProposeUpdateRequest
+	(*FetchRequest)(nil),                  // 38: korvel.v1.FetchRequest
+	(*GetJoinRequest)(nil),                // 39: korvel.v1.GetJoinRequest
+	(*GetTreeRequest)(nil),                // 40: korvel.v1.GetTreeRequest
+	(*GetGroupInfoRequest)(nil),           // 41: korvel.v1.GetGroupInfoRequest
+	(*LeaveRequest)(nil),                  // 42: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),           // 43: korvel.v1.CancelRejoinRequest
+	(*LeaseRepairRequest)(nil),            // 44: korvel.v1.LeaseRepairRequest
+	(*AwaitUnsealRequest)(nil),            // 45: korvel.v1.AwaitUnsealRequest
+	(*DepositEscrowRequest)(nil),          // 46: korvel.v1.DepositEscrowRequest
+	(*GetEscrowRequest)(nil),              // 47: korvel.v1.GetEscrowRequest
+	(*GenerationRange)(nil),               // 48: korvel.v1.GenerationRange
+	(*SendResponse)(nil),                  // 49: korvel.v1.SendResponse
+	(*CommitResponse)(nil),                // 50: korvel.v1.CommitResponse
+	(*GetLinkResponse)(nil),               // 51: korvel.v1.GetLinkResponse
+	(*RevocationStatus)(nil),              // 52: korvel.v1.RevocationStatus
+	(*ListDevicesResponse)(nil),           // 53: korvel.v1.ListDevicesResponse
+	(*ClaimKeyPackageResponse)(nil),       // 54: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesResponse)(nil),      // 55: korvel.v1.CountKeyPackagesResponse
+	(*FetchResponse)(nil),                 // 56: korvel.v1.FetchResponse
+	(*GetJoinResponse)(nil),               // 57: korvel.v1.GetJoinResponse
+	(*GetTreeResponse)(nil),               // 58: korvel.v1.GetTreeResponse
+	(*GetGroupInfoResponse)(nil),          // 59: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairResponse)(nil),           // 60: korvel.v1.LeaseRepairResponse
+	(*SubscribeResponse)(nil),             // 61: korvel.v1.SubscribeResponse
+	(*AwaitUnsealResponse)(nil),           // 62: korvel.v1.AwaitUnsealResponse
+	(*GetEscrowResponse)(nil),             // 63: korvel.v1.GetEscrowResponse
+	(*ListMembershipChangesResponse)(nil), // 64: korvel.v1.ListMembershipChangesResponse
+	(*UndoMembershipChangesResponse)(nil), // 65: korvel.v1.UndoMembershipChangesResponse
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	11, // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
@@ -1901,43 +1974,47 @@ var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	31, // 29: korvel.v1.Request.upload_key_packages:type_name -> korvel.v1.UploadKeyPackagesRequest
 	32, // 30: korvel.v1.Request.claim_key_package:type_name -> korvel.v1.ClaimKeyPackageRequest
 	33, // 31: korvel.v1.Request.count_key_packages:type_name -> korvel.v1.CountKeyPackagesRequest
-	34, // 32: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
-	35, // 33: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
-	36, // 34: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
-	37, // 35: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
-	38, // 36: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
-	39, // 37: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
-	40, // 38: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
-	41, // 39: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	42, // 40: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
-	43, // 41: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
-	44, // 42: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
-	45, // 43: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
-	46, // 44: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	15, // 45: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	47, // 46: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	48, // 47: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	8,  // 48: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	14, // 49: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	49, // 50: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	50, // 51: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	51, // 52: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	46, // 53: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	52, // 54: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	53, // 55: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	54, // 56: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	55, // 57: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	56, // 58: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	57, // 59: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	58, // 60: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
-	59, // 61: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
-	60, // 62: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
-	61, // 63: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	34, // 32: korvel.v1.Request.list_membership_changes:type_name -> korvel.v1.ListMembershipChangesRequest
+	35, // 33: korvel.v1.Request.undo_membership_changes:type_name -> korvel.v1.UndoMembershipChangesRequest
+	36, // 34: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
+	37, // 35: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
+	38, // 36: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
+	39, // 37: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
+	40, // 38: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
+	41, // 39: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
+	42, // 40: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
+	43, // 41: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	44, // 42: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
+	45, // 43: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
+	46, // 44: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
+	47, // 45: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
+	48, // 46: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	15, // 47: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	49, // 48: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	50, // 49: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	8,  // 50: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	14, // 51: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	51, // 52: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	52, // 53: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	53, // 54: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	48, // 55: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	54, // 56: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	55, // 57: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	56, // 58: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	57, // 59: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	58, // 60: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	59, // 61: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	60, // 62: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
+	61, // 63: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
+	62, // 64: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
+	63, // 65: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
+	64, // 66: korvel.v1.Response.membership_changes:type_name -> korvel.v1.ListMembershipChangesResponse
+	65, // 67: korvel.v1.Response.undo:type_name -> korvel.v1.UndoMembershipChangesResponse
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -1948,6 +2025,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 	file_proto_korvel_v1_account_proto_init()
 	file_proto_korvel_v1_error_proto_init()
 	file_proto_korvel_v1_group_proto_init()
+	file_proto_korvel_v1_membership_change_proto_init()
 	file_proto_korvel_v1_delivery_proto_msgTypes[0].OneofWrappers = []any{}
 	file_proto_korvel_v1_delivery_proto_msgTypes[11].OneofWrappers = []any{
 		(*Request_Send)(nil),
@@ -1970,6 +2048,8 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_UploadKeyPackages)(nil),
 		(*Request_ClaimKeyPackage)(nil),
 		(*Request_CountKeyPackages)(nil),
+		(*Request_ListMembershipChanges)(nil),
+		(*Request_UndoMembershipChanges)(nil),
 		(*Request_CreateGroup)(nil),
 		(*Request_ProposeUpdate)(nil),
 		(*Request_Fetch)(nil),
@@ -2003,6 +2083,8 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Response_Subscribe)(nil),
 		(*Response_Unseal)(nil),
 		(*Response_Escrow)(nil),
+		(*Response_MembershipChanges)(nil),
+		(*Response_Undo)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

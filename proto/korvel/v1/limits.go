@@ -22,3 +22,6 @@ const (
 
 // MessageEpochWindow is the number of epochs by which an application message may lag its group.
 const MessageEpochWindow = 3
+
+// MaxChangesPerUndo bounds UndoMembershipChangesRequest.change_ids.
+const MaxChangesPerUndo = 64

@@ -25,37 +25,43 @@ var File_proto_korvel_v1_korvelgrpc_services_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_korvelgrpc_services_proto_rawDesc = "" +
 	"\n" +
-	")proto/korvel/v1/korvelgrpc/services.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a\x1eproto/korvel/v1/delivery.proto2J\n" +
+	")proto/korvel/v1/korvelgrpc/services.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a'proto/korvel/v1/membership_change.proto2J\n" +
 	"\bDelivery\x12>\n" +
-	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x012\xfc\x04\n" +
+	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x012\xd4\x06\n" +
 	"\x05Admin\x12F\n" +
 	"\tFindUsers\x12\x1b.korvel.v1.FindUsersRequest\x1a\x1c.korvel.v1.FindUsersResponse\x12E\n" +
 	"\n" +
 	"GetAccount\x12\x1c.korvel.v1.GetAccountRequest\x1a\x19.korvel.v1.AccountSummary\x12K\n" +
 	"\fRevokeDevice\x12\x1e.korvel.v1.RevokeDeviceRequest\x1a\x1b.korvel.v1.RevocationStatus\x12S\n" +
-	"\rGetRevocation\x12%.korvel.v1.GetDeviceRevocationRequest\x1a\x1b.korvel.v1.RevocationStatus\x12S\n" +
+	"\rGetRevocation\x12%.korvel.v1.GetDeviceRevocationRequest\x1a\x1b.korvel.v1.RevocationStatus\x12j\n" +
+	"\x15ListMembershipChanges\x12'.korvel.v1.ListMembershipChangesRequest\x1a(.korvel.v1.ListMembershipChangesResponse\x12j\n" +
+	"\x15UndoMembershipChanges\x12'.korvel.v1.UndoMembershipChangesRequest\x1a(.korvel.v1.UndoMembershipChangesResponse\x12S\n" +
 	"\x11DeactivateAccount\x12#.korvel.v1.DeactivateAccountRequest\x1a\x19.korvel.v1.AccountSummary\x12O\n" +
 	"\fReadAuditLog\x12\x1e.korvel.v1.ReadAuditLogRequest\x1a\x1f.korvel.v1.ReadAuditLogResponse\x12P\n" +
 	"\x10GetClusterHealth\x12\".korvel.v1.GetClusterHealthRequest\x1a\x18.korvel.v1.ClusterHealth\x12J\n" +
 	"\x0eGetNodeMetrics\x12 .korvel.v1.GetNodeMetricsRequest\x1a\x16.korvel.v1.NodeMetricsB2Z0korvel.example/korvel/proto/korvel/v1/korvelgrpcb\x06proto3"
 
 var file_proto_korvel_v1_korvelgrpc_services_proto_goTypes = []any{
-	(*v1.ClientFrame)(nil),                // 0: korvel.v1.ClientFrame
-	(*v1.FindUsersRequest)(nil),           // 1: korvel.v1.FindUsersRequest
-	(*v1.GetAccountRequest)(nil),          // 2: korvel.v1.GetAccountRequest
-	(*v1.RevokeDeviceRequest)(nil),        // 3: korvel.v1.RevokeDeviceRequest
-	(*v1.GetDeviceRevocationRequest)(nil), // 4: korvel.v1.GetDeviceRevocationRequest
-	(*v1.DeactivateAccountRequest)(nil),   // 5: korvel.v1.DeactivateAccountRequest
-	(*v1.ReadAuditLogRequest)(nil),        // 6: korvel.v1.ReadAuditLogRequest
-	(*v1.GetClusterHealthRequest)(nil),    // 7: korvel.v1.GetClusterHealthRequest
-	(*v1.GetNodeMetricsRequest)(nil),      // 8: korvel.v1.GetNodeMetricsRequest
-	(*v1.ServerFrame)(nil),                // 9: korvel.v1.ServerFrame
-	(*v1.FindUsersResponse)(nil),          // 10: korvel.v1.FindUsersResponse
-	(*v1.AccountSummary)(nil),             // 11: korvel.v1.AccountSummary
-	(*v1.RevocationStatus)(nil),           // 12: korvel.v1.RevocationStatus
-	(*v1.ReadAuditLogResponse)(nil),       // 13: korvel.v1.ReadAuditLogResponse
-	(*v1.ClusterHealth)(nil),              // 14: korvel.v1.ClusterHealth
-	(*v1.NodeMetrics)(nil),                // 15: korvel.v1.NodeMetrics
+	(*v1.ClientFrame)(nil),                   // 0: korvel.v1.ClientFrame
+	(*v1.FindUsersRequest)(nil),              // 1: korvel.v1.FindUsersRequest
+	(*v1.GetAccountRequest)(nil),             // 2: korvel.v1.GetAccountRequest
+	(*v1.RevokeDeviceRequest)(nil),           // 3: korvel.v1.RevokeDeviceRequest
+	(*v1.GetDeviceRevocationRequest)(nil),    // 4: korvel.v1.GetDeviceRevocationRequest
+	(*v1.ListMembershipChangesRequest)(nil),  // 5: korvel.v1.ListMembershipChangesRequest
+	(*v1.UndoMembershipChangesRequest)(nil),  // 6: korvel.v1.UndoMembershipChangesRequest
+	(*v1.DeactivateAccountRequest)(nil),      // 7: korvel.v1.DeactivateAccountRequest
+	(*v1.ReadAuditLogRequest)(nil),           // 8: korvel.v1.ReadAuditLogRequest
+	(*v1.GetClusterHealthRequest)(nil),       // 9: korvel.v1.GetClusterHealthRequest
+	(*v1.GetNodeMetricsRequest)(nil),         // 10: korvel.v1.GetNodeMetricsRequest
+	(*v1.ServerFrame)(nil),                   // 11: korvel.v1.ServerFrame
+	(*v1.FindUsersResponse)(nil),             // 12: korvel.v1.FindUsersResponse
+	(*v1.AccountSummary)(nil),                // 13: korvel.v1.AccountSummary
+	(*v1.RevocationStatus)(nil),              // 14: korvel.v1.RevocationStatus
+	(*v1.ListMembershipChangesResponse)(nil), // 15: korvel.v1.ListMembershipChangesResponse
+	(*v1.UndoMembershipChangesResponse)(nil), // 16: korvel.v1.UndoMembershipChangesResponse
+	(*v1.ReadAuditLogResponse)(nil),          // 17: korvel.v1.ReadAuditLogResponse
+	(*v1.ClusterHealth)(nil),                 // 18: korvel.v1.ClusterHealth
+	(*v1.NodeMetrics)(nil),                   // 19: korvel.v1.NodeMetrics
 }
 var file_proto_korvel_v1_korvelgrpc_services_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
@@ -63,21 +69,25 @@ var file_proto_korvel_v1_korvelgrpc_services_proto_depIdxs = []int32{
 	2,  // 2: korvel.v1.Admin.GetAccount:input_type -> korvel.v1.GetAccountRequest
 	3,  // 3: korvel.v1.Admin.RevokeDevice:input_type -> korvel.v1.RevokeDeviceRequest
 	4,  // 4: korvel.v1.Admin.GetRevocation:input_type -> korvel.v1.GetDeviceRevocationRequest
-	5,  // 5: korvel.v1.Admin.DeactivateAccount:input_type -> korvel.v1.DeactivateAccountRequest
-	6,  // 6: korvel.v1.Admin.ReadAuditLog:input_type -> korvel.v1.ReadAuditLogRequest
-	7,  // 7: korvel.v1.Admin.GetClusterHealth:input_type -> korvel.v1.GetClusterHealthRequest
-	8,  // 8: korvel.v1.Admin.GetNodeMetrics:input_type -> korvel.v1.GetNodeMetricsRequest
-	9,  // 9: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
-	10, // 10: korvel.v1.Admin.FindUsers:output_type -> korvel.v1.FindUsersResponse
-	11, // 11: korvel.v1.Admin.GetAccount:output_type -> korvel.v1.AccountSummary
-	12, // 12: korvel.v1.Admin.RevokeDevice:output_type -> korvel.v1.RevocationStatus
-	12, // 13: korvel.v1.Admin.GetRevocation:output_type -> korvel.v1.RevocationStatus
-	11, // 14: korvel.v1.Admin.DeactivateAccount:output_type -> korvel.v1.AccountSummary
-	13, // 15: korvel.v1.Admin.ReadAuditLog:output_type -> korvel.v1.ReadAuditLogResponse
-	14, // 16: korvel.v1.Admin.GetClusterHealth:output_type -> korvel.v1.ClusterHealth
-	15, // 17: korvel.v1.Admin.GetNodeMetrics:output_type -> korvel.v1.NodeMetrics
-	9,  // [9:18] is the sub-list for method output_type
-	0,  // [0:9] is the sub-list for method input_type
+	5,  // 5: korvel.v1.Admin.ListMembershipChanges:input_type -> korvel.v1.ListMembershipChangesRequest
+	6,  // 6: korvel.v1.Admin.UndoMembershipChanges:input_type -> korvel.v1.UndoMembershipChangesRequest
+	7,  // 7: korvel.v1.Admin.DeactivateAccount:input_type -> korvel.v1.DeactivateAccountRequest
+	8,  // 8: korvel.v1.Admin.ReadAuditLog:input_type -> korvel.v1.ReadAuditLogRequest
+	9,  // 9: korvel.v1.Admin.GetClusterHealth:input_type -> korvel.v1.GetClusterHealthRequest
+	10, // 10: korvel.v1.Admin.GetNodeMetrics:input_type -> korvel.v1.GetNodeMetricsRequest
+	11, // 11: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
+	12, // 12: korvel.v1.Admin.FindUsers:output_type -> korvel.v1.FindUsersResponse
+	13, // 13: korvel.v1.Admin.GetAccount:output_type -> korvel.v1.AccountSummary
+	14, // 14: korvel.v1.Admin.RevokeDevice:output_type -> korvel.v1.RevocationStatus
+	14, // 15: korvel.v1.Admin.GetRevocation:output_type -> korvel.v1.RevocationStatus
+	15, // 16: korvel.v1.Admin.ListMembershipChanges:output_type -> korvel.v1.ListMembershipChangesResponse
+	16, // 17: korvel.v1.Admin.UndoMembershipChanges:output_type -> korvel.v1.UndoMembershipChangesResponse
+	13, // 18: korvel.v1.Admin.DeactivateAccount:output_type -> korvel.v1.AccountSummary
+	17, // 19: korvel.v1.Admin.ReadAuditLog:output_type -> korvel.v1.ReadAuditLogResponse
+	18, // 20: korvel.v1.Admin.GetClusterHealth:output_type -> korvel.v1.ClusterHealth
+	19, // 21: korvel.v1.Admin.GetNodeMetrics:output_type -> korvel.v1.NodeMetrics
+	11, // [11:22] is the sub-list for method output_type
+	0,  // [0:11] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

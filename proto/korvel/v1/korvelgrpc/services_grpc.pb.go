@@ -124,14 +124,16 @@ var Delivery_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Admin_FindUsers_FullMethodName         = "/korvel.v1.Admin/FindUsers"
-	Admin_GetAccount_FullMethodName        = "/korvel.v1.Admin/GetAccount"
-	Admin_RevokeDevice_FullMethodName      = "/korvel.v1.Admin/RevokeDevice"
-	Admin_GetRevocation_FullMethodName     = "/korvel.v1.Admin/GetRevocation"
-	Admin_DeactivateAccount_FullMethodName = "/korvel.v1.Admin/DeactivateAccount"
-	Admin_ReadAuditLog_FullMethodName      = "/korvel.v1.Admin/ReadAuditLog"
-	Admin_GetClusterHealth_FullMethodName  = "/korvel.v1.Admin/GetClusterHealth"
-	Admin_GetNodeMetrics_FullMethodName    = "/korvel.v1.Admin/GetNodeMetrics"
+	Admin_FindUsers_FullMethodName             = "/korvel.v1.Admin/FindUsers"
+	Admin_GetAccount_FullMethodName            = "/korvel.v1.Admin/GetAccount"
+	Admin_RevokeDevice_FullMethodName          = "/korvel.v1.Admin/RevokeDevice"
+	Admin_GetRevocation_FullMethodName         = "/korvel.v1.Admin/GetRevocation"
+	Admin_ListMembershipChanges_FullMethodName = "/korvel.v1.Admin/ListMembershipChanges"
+	Admin_UndoMembershipChanges_FullMethodName = "/korvel.v1.Admin/UndoMembershipChanges"
+	Admin_DeactivateAccount_FullMethodName     = "/korvel.v1.Admin/DeactivateAccount"
+	Admin_ReadAuditLog_FullMethodName          = "/korvel.v1.Admin/ReadAuditLog"
+	Admin_GetClusterHealth_FullMethodName      = "/korvel.v1.Admin/GetClusterHealth"
+	Admin_GetNodeMetrics_FullMethodName        = "/korvel.v1.Admin/GetNodeMetrics"
 )
 
 // AdminClient is the client API for Admin service.
@@ -147,6 +149,8 @@ type AdminClient interface {
 	// RevokeDevice returns once the revocation is recorded, before it is acknowledged.
 	RevokeDevice(ctx context.Context, in *v1.RevokeDeviceRequest, opts ...grpc.CallOption) (*v1.RevocationStatus, error)
 	GetRevocation(ctx context.Context, in *v1.GetDeviceRevocationRequest, opts ...grpc.CallOption) (*v1.RevocationStatus, error)
+	ListMembershipChanges(ctx context.Context, in *v1.ListMembershipChangesRequest, opts ...grpc.CallOption) (*v1.ListMembershipChangesResponse, error)
+	UndoMembershipChanges(ctx context.Context, in *v1.UndoMembershipChangesRequest, opts ...grpc.CallOption) (*v1.UndoMembershipChangesResponse, error)
 	// DeactivateAccount permanently revokes every device and has the user removed from every group.
 	DeactivateAccount(ctx context.Context, in *v1.DeactivateAccountRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error)
 	ReadAuditLog(ctx context.Context, in *v1.ReadAuditLogRequest, opts ...grpc.CallOption) (*v1.ReadAuditLogResponse, error)
@@ -197,6 +201,26 @@ func (c *adminClient) GetRevocation(ctx context.Context, in *v1.GetDeviceRevocat
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.RevocationStatus)
 	err := c.cc.Invoke(ctx, Admin_GetRevocation_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListMembershipChanges(ctx context.Context, in *v1.ListMembershipChangesRequest, opts ...grpc.CallOption) (*v1.ListMembershipChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.ListMembershipChangesResponse)
+	err := c.cc.Invoke(ctx, Admin_ListMembershipChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) UndoMembershipChanges(ctx context.Context, in *v1.UndoMembershipChangesRequest, opts ...grpc.CallOption) (*v1.UndoMembershipChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.UndoMembershipChangesResponse)
+	err := c.cc.Invoke(ctx, Admin_UndoMembershipChanges_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -256,6 +280,8 @@ type AdminServer interface {
 	// RevokeDevice returns once the revocation is recorded, before it is acknowledged.
 	RevokeDevice(context.Context, *v1.RevokeDeviceRequest) (*v1.RevocationStatus, error)
 	GetRevocation(context.Context, *v1.GetDeviceRevocationRequest) (*v1.RevocationStatus, error)
+	ListMembershipChanges(context.Context, *v1.ListMembershipChangesRequest) (*v1.ListMembershipChangesResponse, error)
+	UndoMembershipChanges(context.Context, *v1.UndoMembershipChangesRequest) (*v1.UndoMembershipChangesResponse, error)
 	// DeactivateAccount permanently revokes every device and has the user removed from every group.
 	DeactivateAccount(context.Context, *v1.DeactivateAccountRequest) (*v1.AccountSummary, error)
 	ReadAuditLog(context.Context, *v1.ReadAuditLogRequest) (*v1.ReadAuditLogResponse, error)
@@ -283,6 +309,12 @@ func (UnimplementedAdminServer) RevokeDevice(context.Context, *v1.RevokeDeviceRe
 }
 func (UnimplementedAdminServer) GetRevocation(context.Context, *v1.GetDeviceRevocationRequest) (*v1.RevocationStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRevocation not implemented")
+}
+func (UnimplementedAdminServer) ListMembershipChanges(context.Context, *v1.ListMembershipChangesRequest) (*v1.ListMembershipChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListMembershipChanges not implemented")
+}
+func (UnimplementedAdminServer) UndoMembershipChanges(context.Context, *v1.UndoMembershipChangesRequest) (*v1.UndoMembershipChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UndoMembershipChanges not implemented")
 }
 func (UnimplementedAdminServer) DeactivateAccount(context.Context, *v1.DeactivateAccountRequest) (*v1.AccountSummary, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeactivateAccount not implemented")
@@ -389,6 +421,42 @@ func _Admin_GetRevocation_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ListMembershipChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.ListMembershipChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListMembershipChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListMembershipChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListMembershipChanges(ctx, req.(*v1.ListMembershipChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_UndoMembershipChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.UndoMembershipChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).UndoMembershipChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_UndoMembershipChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).UndoMembershipChanges(ctx, req.(*v1.UndoMembershipChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_DeactivateAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(v1.DeactivateAccountRequest)
 	if err := dec(in); err != nil {
@@ -483,6 +551,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetRevocation",
 			Handler:    _Admin_GetRevocation_Handler,
+		},
+		{
+			MethodName: "ListMembershipChanges",
+			Handler:    _Admin_ListMembershipChanges_Handler,
+		},
+		{
+			MethodName: "UndoMembershipChanges",
+			Handler:    _Admin_UndoMembershipChanges_Handler,
 		},
 		{
 			MethodName: "DeactivateAccount",

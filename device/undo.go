@@ -1,0 +1,30 @@
+package device
+
+import (
+	"context"
+	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// ListMembershipChanges returns, oldest first, the adds, removals and leaves that the revoked device id
+// made from since on, and those that the added users made in turn. The zero time selects all that the
+// service retains. The State of each change says how to reverse it.
+func (d *Device) ListMembershipChanges(ctx context.Context, id ID, since time.Time) ([]*korvelv1.MembershipChange, error) {
+	return d.engine.NewUndoClient(id, since).ListChanges(ctx)
+}
+
+// UndoMembershipChanges removes the added users of selected, which is part of the list for id and since,
+// and returns the new list. It skips a change that is not UNDOABLE. No member needs to be online.
+// After an error, some changes may be undone, and the call can be repeated.
+func (d *Device) UndoMembershipChanges(
+	ctx context.Context, id ID, since time.Time, selected ...*korvelv1.MembershipChange,
+) ([]*korvelv1.MembershipChange, error) {
+	return d.engine.NewUndoClient(id, since).UndoChanges(ctx, selected)
+}
+
+// UndoAllMembershipChanges is UndoMembershipChanges for every change, including those that added users
+// make during the call.
+func (d *Device) UndoAllMembershipChanges(ctx context.Context, id ID, since time.Time) ([]*korvelv1.MembershipChange, error) {
+	return d.engine.NewUndoClient(id, since).UndoAllChanges(ctx)
+}

@@ -1,0 +1,116 @@
+package accountservice
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"korvel.example/korvel/internal/account"
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	maxConcurrentChangeQueries = 32
+	// changeCountTimeout bounds the time for which an unavailable group shard delays a revocation's status.
+	changeCountTimeout = 2 * time.Second
+)
+
+// authorizeChangeQuery requires a revoked device. Revoking needs a sign-in, so a thief can neither read
+// nor undo what the user's other devices do.
+func (c deviceCall) authorizeChangeQuery(deviceKey []byte, sinceUnixMs int64) (*servicepb.ChangeQuery, error) {
+	query := &servicepb.ChangeQuery{
+		User: c.caller.User, DeviceKey: deviceKey, SinceUnixMs: sinceUnixMs, IsAdministrator: c.caller.Administrator != "",
+	}
+	return readAuthorized(c, func(reader shard.Reader, _ *accountpb.Account) (*servicepb.ChangeQuery, error) {
+		request := &korvelv1.GetRevocationRequest{DeviceKey: deviceKey}
+		_, err := account.GetRevocation(reader, c.caller.User, request, account.Listing{})
+		return query, err
+	})
+}
+
+// queryGroupShards calls every group shard, because the device may have left the groups that it changed.
+func queryGroupShards[Out any](
+	ctx context.Context, router shard.Router, query *servicepb.ChangeQuery,
+	call func(context.Context, shard.Router, shard.ID, *servicepb.ChangeQuery) (*Out, error),
+) ([]*Out, error) {
+	ids := router.Layout().ListShards(shard.KindGroup)
+	replies := make([]*Out, len(ids))
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxConcurrentChangeQueries)
+	for index, id := range ids {
+		calls.Go(func() (err error) {
+			if replies[index], err = call(ctx, router, id, query); err != nil {
+				return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "read the membership changes in shard %s: %v", id, err)
+			}
+			return nil
+		})
+	}
+	return replies, calls.Wait()
+}
+
+// countChanges returns nil unless every group shard answers.
+func (c deviceCall) countChanges(deviceKey []byte) *uint32 {
+	ctx, cancel := context.WithTimeout(c.ctx, changeCountTimeout)
+	defer cancel()
+	query := &servicepb.ChangeQuery{User: c.caller.User, DeviceKey: deviceKey}
+	replies, err := queryGroupShards(ctx, c.router, query, servicepb.CountChanges.Call)
+	if err != nil {
+		return nil
+	}
+	var total uint32
+	for _, reply := range replies {
+		total += reply.Count
+	}
+	return &total
+}
+
+func (c deviceCall) listChanges(request *korvelv1.ListMembershipChangesRequest) (*korvelv1.Response, error) {
+	query, err := c.authorizeChangeQuery(request.DeviceKey, request.SinceUnixMs)
+	if err != nil {
+		return nil, err
+	}
+	query.Cursor = request.Cursor
+	pages, err := queryGroupShards(c.ctx, c.router, query, servicepb.ListChanges.Call)
+	if err != nil {
+		return nil, err
+	}
+	merged := &korvelv1.ListMembershipChangesResponse{}
+	for _, page := range pages {
+		merged.Changes = append(merged.Changes, page.Changes...)
+	}
+	slices.SortFunc(merged.Changes, servicepb.CompareChanges)
+	if len(merged.Changes) >= servicepb.MaxChangesPerPage {
+		merged.Changes = merged.Changes[:servicepb.MaxChangesPerPage]
+		merged.NextCursor = servicepb.BuildChangeCursor(merged.Changes[len(merged.Changes)-1])
+	}
+	return &korvelv1.Response{Body: &korvelv1.Response_MembershipChanges{MembershipChanges: merged}}, nil
+}
+
+func (c deviceCall) undoChanges(request *korvelv1.UndoMembershipChangesRequest) (*korvelv1.Response, error) {
+	if len(request.GroupId) != korvelv1.GroupIDBytes || len(request.ChangeIds) > korvelv1.MaxChangesPerUndo {
+		return nil, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT,
+			"group_id has %d bytes and change_ids %d elements, expected %d and at most %d",
+			len(request.GroupId), len(request.ChangeIds), korvelv1.GroupIDBytes, korvelv1.MaxChangesPerUndo)
+	}
+	query, err := c.authorizeChangeQuery(request.DeviceKey, request.SinceUnixMs)
+	if err != nil {
+		return nil, err
+	}
+	query.Undo = request
+	destination := servicepb.LocateGroup(c.router.Layout(), request.GroupId)
+	reply, err := servicepb.UndoChanges.Call(c.ctx, c.router, destination, query)
+	if err != nil {
+		return nil, korvelv1.Errorf(korvelv1.Error_OUTCOME_UNKNOWN, "shard %s has not confirmed the undo: %v", destination, err)
+	}
+	if reply.RemovedUserCount > 0 {
+		_, err = c.proposeAsCaller(&accountpb.Command{Body: &accountpb.Command_RecordUndo{RecordUndo: &accountpb.RecordUndo{
+			DeviceKey: request.DeviceKey, GroupId: request.GroupId, RemovedUserCount: reply.RemovedUserCount,
+		}}})
+	}
+	return &korvelv1.Response{Body: &korvelv1.Response_Undo{Undo: reply}}, err
+}

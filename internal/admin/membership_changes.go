@@ -1,0 +1,44 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"korvel.example/korvel/internal/undo"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
+)
+
+// ListMembershipChanges implements korvelgrpc.AdminServer.
+func (s *Server) ListMembershipChanges(
+	ctx context.Context, request *korvelv1.ListMembershipChangesRequest,
+) (*korvelv1.ListMembershipChangesResponse, error) {
+	body := &korvelv1.Request_ListMembershipChanges{ListMembershipChanges: request}
+	response, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: body})
+	return response.GetMembershipChanges(), err
+}
+
+// UndoMembershipChanges implements korvelgrpc.AdminServer.
+func (s *Server) UndoMembershipChanges(
+	ctx context.Context, request *korvelv1.UndoMembershipChangesRequest,
+) (*korvelv1.UndoMembershipChangesResponse, error) {
+	body := &korvelv1.Request_UndoMembershipChanges{UndoMembershipChanges: request}
+	response, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: body})
+	return response.GetUndo(), err
+}
+
+// NewUndoClient returns a client for the membership changes that a revoked device of user made from since on.
+func NewUndoClient(client korvelgrpc.AdminClient, user string, deviceKey []byte, since time.Time) undo.Client {
+	return undo.Client{
+		User: user, DeviceKey: deviceKey, Since: since,
+		CallList: func(
+			ctx context.Context, request *korvelv1.ListMembershipChangesRequest,
+		) (*korvelv1.ListMembershipChangesResponse, error) {
+			return client.ListMembershipChanges(ctx, request)
+		},
+		CallUndo: func(ctx context.Context, request *korvelv1.UndoMembershipChangesRequest) error {
+			_, err := client.UndoMembershipChanges(ctx, request)
+			return err
+		},
+	}
+}

@@ -1,0 +1,32 @@
+package deviceengine
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"korvel.example/korvel/internal/undo"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// NewUndoClient returns a client for the membership changes that the revoked device id made from since on.
+func (d *Device) NewUndoClient(id ID, since time.Time) undo.Client {
+	return undo.Client{DeviceKey: id[:], Since: since, CallList: d.callListChanges, CallUndo: d.callUndoChanges}
+}
+
+func (d *Device) callListChanges(
+	ctx context.Context, request *korvelv1.ListMembershipChangesRequest,
+) (*korvelv1.ListMembershipChangesResponse, error) {
+	body := &korvelv1.Request_ListMembershipChanges{ListMembershipChanges: request}
+	response, err := d.account.call(ctx, &korvelv1.Request{Body: body})
+	if err == nil && response.GetMembershipChanges() == nil {
+		err = fmt.Errorf("%w: no ListMembershipChangesResponse", errInvalidResponse)
+	}
+	return response.GetMembershipChanges(), err
+}
+
+func (d *Device) callUndoChanges(ctx context.Context, request *korvelv1.UndoMembershipChangesRequest) error {
+	body := &korvelv1.Request_UndoMembershipChanges{UndoMembershipChanges: request}
+	_, err := d.account.call(ctx, &korvelv1.Request{Body: body})
+	return err
+}

@@ -1,0 +1,150 @@
+package group
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// A group's change log says which device added or removed whom. Members cannot read it. An index finds the
+// entries of one device. Only age deletes an entry, so later changes cannot displace it. See journal/undo.md.
+
+const (
+	// changeLogTable maps an entry number to a ChangeLogEntry.
+	changeLogTable table = 0x30
+	// changeIndexKeyspace maps a device's digest, a group and an entry number to a time and a count of users.
+	changeIndexKeyspace keyspace = 0x1c
+
+	deviceDigestBytes = 16
+)
+
+func buildChangeIndexPrefix(user string, deviceKey []byte) []byte {
+	return append([]byte{byte(changeIndexKeyspace)}, hashAttempt(user, deviceKey)[:deviceDigestBytes]...)
+}
+
+func buildChangeIndexKey(actor *servicepb.Actor, id ID, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(buildChangeIndexPrefix(actor.User, actor.DeviceKey), id[:]...), number)
+}
+
+// changeIndexRow locates one entry of a device.
+type changeIndexRow struct {
+	id        ID
+	number    uint64
+	userCount uint32
+}
+
+// scanChangeIndex visits the rows that query selects, in the groups from firstGroupID on.
+func (v *View) scanChangeIndex(query *servicepb.ChangeQuery, firstGroupID []byte, visit func(changeIndexRow) bool) {
+	prefix := buildChangeIndexPrefix(query.User, query.DeviceKey)
+	v.reader.Scan(slices.Concat(prefix, firstGroupID), shard.ComputePrefixEnd(prefix), func(key, value []byte) bool {
+		return int64(binary.BigEndian.Uint64(value)) < query.SinceUnixMs ||
+			visit(changeIndexRow{ID(key[len(prefix):]), parseKeyNumber(key), binary.BigEndian.Uint32(value[8:])})
+	})
+}
+
+// CountChanges returns how often the device itself added a user, removed one or left.
+func (v *View) CountChanges(query *servicepb.ChangeQuery) *servicepb.ChangeCount {
+	total := &servicepb.ChangeCount{}
+	v.scanChangeIndex(query, nil, func(row changeIndexRow) bool {
+		total.Count += row.userCount
+		return true
+	})
+	return total
+}
+
+// logChange appends entry unless it is empty. It precedes queueReports, and the caller saves group.
+func (t *transaction) logChange(group *groupState, entry *servicepb.ChangeLogEntry) {
+	userCount := len(entry.AddedUsers) + len(entry.RemovedUsers)
+	if userCount == 0 {
+		return
+	}
+	group.LastChangeNumber++
+	entry.Clock, t.loggedChange = t.loadCounters().Clock, entry
+	t.saveRow(changeLogTable.buildNumberKey(group.id, group.LastChangeNumber), entry)
+	t.store.Set(buildExpiryKey(entry.Clock, group.id, changeLogTable), nil)
+	if actor := entry.Actor; actor != nil {
+		value := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(actor.UnixMs)), uint32(userCount))
+		t.store.Set(buildChangeIndexKey(actor, group.id, group.LastChangeNumber), value)
+	}
+}
+
+// logCommit precedes the commit's member changes. It omits replaced leaves, the return of an evicted
+// user, and the removals that the service proposed.
+func (t *transaction) logCommit(group *groupState, commit *grouppb.Commit) {
+	if t.actor == nil {
+		return
+	}
+	entry := &servicepb.ChangeLogEntry{Actor: t.actor}
+	for _, change := range commit.Changes {
+		isWelcomed := change.JoinKind == korvelv1.GetJoinResponse_WELCOME && change.State == korvelv1.Membership_MEMBER
+		isFirstLeaf := change.IsNewLeaf && group.LastRemovalSequence == 0 // It spares the read.
+		if change.IsRemovedByMember && hasMembership(t.GetMember(group.id, change.User)) {
+			entry.RemovedUsers = append(entry.RemovedUsers, change.User)
+		} else if isWelcomed && (isFirstLeaf || !hasMembership(t.GetMember(group.id, change.User))) {
+			entry.AddedUsers = append(entry.AddedUsers, change.User)
+		}
+	}
+	t.logChange(group, entry)
+}
+
+// NeedsActor is false for a commit that the change log ignores.
+func NeedsActor(commit *grouppb.Commit) bool {
+	return slices.ContainsFunc(commit.Changes, func(change *grouppb.MemberChange) bool {
+		return change.IsRemovedByMember || change.JoinKind == korvelv1.GetJoinResponse_WELCOME
+	})
+}
+
+// hasMembership reports whether member, which may be nil, has a leaf or may rejoin.
+func hasMembership(member *grouppb.Member) bool {
+	return member != nil && member.State != korvelv1.Membership_REMOVED
+}
+
+// logRemoval logs a device's request to leave, or to remove an evicted user.
+func (t *transaction) logRemoval(group *groupState, user string) {
+	if t.actor != nil {
+		t.logChange(group, &servicepb.ChangeLogEntry{Actor: t.actor, RemovedUsers: []string{user}})
+	}
+}
+
+// getLoggedRemovals returns the part of the command's entry that a restore repeats, or nil.
+func (t *transaction) getLoggedRemovals() *servicepb.ChangeLogEntry {
+	if len(t.loggedChange.GetRemovedUsers()) == 0 {
+		return nil
+	}
+	return &servicepb.ChangeLogEntry{Actor: t.loggedChange.Actor, RemovedUsers: t.loggedChange.RemovedUsers}
+}
+
+// logRepeatedRemovals restores the entry, which may be nil, of removals that a rollback had lost.
+func (t *transaction) logRepeatedRemovals(entry *servicepb.ChangeLogEntry, repeated []*servicepb.MembershipReport) {
+	if entry != nil && len(repeated) > 0 {
+		group := t.loadGroup(ID(repeated[0].Membership.GroupId))
+		t.logChange(group, entry)
+		t.saveGroup(group)
+	}
+}
+
+// deleteExpiredChanges deletes the entries up to the clock in expiryKey, and returns the budget that it used.
+func (t *transaction) deleteExpiredChanges(id ID, expiryKey []byte) (usedBytes int) {
+	var keys [][]byte
+	prefix, lastClock := changeLogTable.buildPrefix(id), binary.BigEndian.Uint32(expiryKey[1:])
+	t.store.Scan(prefix, shard.ComputePrefixEnd(prefix), func(key, value []byte) bool {
+		entry := decodeRow[servicepb.ChangeLogEntry](&t.View, value)
+		if entry.Clock > lastClock {
+			return false
+		}
+		keys = append(keys, bytes.Clone(key))
+		if entry.Actor != nil {
+			keys = append(keys, buildChangeIndexKey(entry.Actor, id, parseKeyNumber(key)))
+		}
+		return true
+	})
+	for _, key := range keys {
+		t.store.Delete(key)
+	}
+	return len(keys) * recordVisitBytes
+}

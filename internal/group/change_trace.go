@@ -1,0 +1,167 @@
+package group
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const changeIDBytes = 8
+
+type changeKey struct {
+	user string
+	kind korvelv1.MembershipChange_Kind
+}
+
+// changeTrace replays one group's change log to find what a device did, directly or through added users.
+type changeTrace struct {
+	query *servicepb.ChangeQuery
+	id    ID
+	// addedUsers holds the users whose latest membership stems from the device.
+	addedUsers map[string]bool
+	changes    map[changeKey]*korvelv1.MembershipChange
+	// changesAtExclusion is nil unless the device's user is out of the group for an unrelated reason.
+	// That user sees no later change, and undoes none.
+	changesAtExclusion map[changeKey]*korvelv1.MembershipChange
+}
+
+// ListChanges answers servicepb.ListChanges.
+func (v *View) ListChanges(query *servicepb.ChangeQuery) *korvelv1.ListMembershipChangesResponse {
+	page := &korvelv1.ListMembershipChangesResponse{}
+	firstGroupID := query.Cursor[:min(len(query.Cursor), len(ID{}))]
+	for {
+		row, found := v.findFirstChange(query, firstGroupID)
+		if !found {
+			return page
+		}
+		for _, change := range v.traceChanges(query, row) {
+			if bytes.Compare(servicepb.BuildChangeCursor(change), query.Cursor) > 0 {
+				page.Changes = append(page.Changes, change)
+			}
+			if len(page.Changes) == servicepb.MaxChangesPerPage {
+				return page
+			}
+		}
+		firstGroupID = append(row.id[:], 0xff) // No entry number starts with that byte.
+	}
+}
+
+func (v *View) findFirstChange(query *servicepb.ChangeQuery, firstGroupID []byte) (first changeIndexRow, found bool) {
+	v.scanChangeIndex(query, firstGroupID, func(row changeIndexRow) bool {
+		first, found = row, true
+		return false
+	})
+	return first, found
+}
+
+// ListUndoableUsers returns the users whom query.Undo removes from the group.
+func (v *View) ListUndoableUsers(id ID, query *servicepb.ChangeQuery) (users []string) {
+	row, found := v.findFirstChange(query, id[:])
+	if !found || row.id != id {
+		return nil
+	}
+	for _, change := range v.traceChanges(query, row) {
+		isSelected := query.Undo.All ||
+			slices.ContainsFunc(query.Undo.ChangeIds, func(changeID []byte) bool { return bytes.Equal(changeID, change.Id) })
+		if isSelected && change.State == korvelv1.MembershipChange_UNDOABLE {
+			users = append(users, change.User)
+		}
+	}
+	return users
+}
+
+// traceChanges returns the sorted changes of one group, from the device's entry first on.
+func (v *View) traceChanges(query *servicepb.ChangeQuery, first changeIndexRow) []*korvelv1.MembershipChange {
+	trace := &changeTrace{
+		query: query, id: first.id, addedUsers: map[string]bool{}, changes: map[changeKey]*korvelv1.MembershipChange{},
+	}
+	end := shard.ComputePrefixEnd(changeLogTable.buildPrefix(first.id))
+	v.reader.Scan(changeLogTable.buildNumberKey(first.id, first.number), end, func(_, value []byte) bool {
+		trace.applyEntry(decodeRow[servicepb.ChangeLogEntry](v, value))
+		return true
+	})
+	trace.compareWithMembers(v)
+	return slices.SortedFunc(maps.Values(trace.changes), servicepb.CompareChanges)
+}
+
+func (t *changeTrace) applyEntry(entry *servicepb.ChangeLogEntry) {
+	actor := entry.Actor
+	isOfDevice := actor.GetUser() == t.query.User && bytes.Equal(actor.GetDeviceKey(), t.query.DeviceKey)
+	isTraced := isOfDevice || t.addedUsers[actor.GetUser()]
+	for _, user := range entry.RemovedUsers {
+		t.applyRemoval(actor, user, isTraced)
+	}
+	for _, user := range entry.AddedUsers {
+		t.applyAddition(actor, user, isTraced)
+	}
+}
+
+func (t *changeTrace) applyAddition(actor *servicepb.Actor, user string, isTraced bool) {
+	if user == t.query.User {
+		t.changesAtExclusion = nil
+	} else if isTraced {
+		t.addedUsers[user] = true
+		t.setChange(actor, changeKey{user, korvelv1.MembershipChange_ADDED}, korvelv1.MembershipChange_UNDOABLE)
+		return
+	}
+	delete(t.addedUsers, user)
+	for kind := korvelv1.MembershipChange_ADDED; kind <= korvelv1.MembershipChange_LEFT; kind++ {
+		if change := t.changes[changeKey{user, kind}]; change != nil {
+			change.State = korvelv1.MembershipChange_SUPERSEDED
+		}
+	}
+}
+
+// applyRemoval leaves user in addedUsers, because one who has only asked to leave can still commit.
+func (t *changeTrace) applyRemoval(actor *servicepb.Actor, user string, isTraced bool) {
+	key := changeKey{user, korvelv1.MembershipChange_REMOVED}
+	if user == actor.GetUser() {
+		key.kind = korvelv1.MembershipChange_LEFT
+	}
+	switch isAdded := t.addedUsers[user]; {
+	case isTraced && !isAdded:
+		t.setChange(actor, key, korvelv1.MembershipChange_NEEDS_ADD)
+	case isTraced && t.changes[key] == nil:
+		t.setChange(actor, key, korvelv1.MembershipChange_SUPERSEDED)
+	case actor == nil && isAdded:
+		t.changes[changeKey{user, korvelv1.MembershipChange_ADDED}].State = korvelv1.MembershipChange_UNDONE
+	case user == t.query.User && !t.query.IsAdministrator:
+		t.changesAtExclusion = maps.Clone(t.changes)
+	}
+}
+
+func (t *changeTrace) setChange(actor *servicepb.Actor, key changeKey, state korvelv1.MembershipChange_State) {
+	change := &korvelv1.MembershipChange{
+		Id:      hashAttempt(key.user, t.id[:], []byte{byte(key.kind)})[:changeIDBytes],
+		GroupId: t.id[:], User: key.user, Kind: key.kind, State: state, UnixMs: actor.UnixMs,
+	}
+	if actor.User != t.query.User {
+		change.Actor = actor.User
+	}
+	t.changes[key] = change
+}
+
+// compareWithMembers corrects the states by what the log omits, such as a deactivation or a cancelled leave.
+func (t *changeTrace) compareWithMembers(v *View) {
+	isExcluded := t.changesAtExclusion != nil && !hasMembership(v.GetMember(t.id, t.query.User))
+	if isExcluded {
+		t.changes = t.changesAtExclusion
+	}
+	row := v.GetGroup(t.id)
+	for _, change := range t.changes {
+		isUndoable := change.State == korvelv1.MembershipChange_UNDOABLE
+		needsAdd := change.State == korvelv1.MembershipChange_NEEDS_ADD
+		switch isMember := hasMembership(v.GetMember(t.id, change.User)); {
+		case isUndoable && !isMember, needsAdd && isMember:
+			change.State = korvelv1.MembershipChange_SUPERSEDED
+		case isUndoable && isExcluded:
+			change.State = korvelv1.MembershipChange_NEEDS_ADMINISTRATOR
+		case needsAdd && row.GetMemberCount()+row.GetEscrowUserCount() == 0:
+			change.State = korvelv1.MembershipChange_GROUP_EMPTY
+		}
+	}
+}

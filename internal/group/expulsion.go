@@ -1,0 +1,44 @@
+package group
+
+import (
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// An expulsion ends memberships at once, with no member online. The leaves stay in the tree until a member
+// commits the service's Remove proposals, and until then no epoch accepts a message.
+
+// BuildExpulsion returns the command that expels users, who have a leaf in epoch or are evicted.
+func (a *Admitter) BuildExpulsion(epoch *Epoch, users []string) (*grouppb.Expel, error) {
+	command := &grouppb.Expel{Epoch: epoch.Public.Epoch(), Users: users}
+	for _, user := range users {
+		removal := &grouppb.Removal{User: user, IsExpelled: true}
+		err := a.signRemoval(epoch.Public, removal)
+		if err == nil {
+			command.Removals = append(command.Removals, removal)
+		} else if korvelv1.GetErrorCode(err) != korvelv1.Error_NOT_MEMBER {
+			return nil, err
+		}
+	}
+	return command, nil
+}
+
+func (t *transaction) applyExpel(id ID, command *grouppb.Expel) error {
+	group := t.loadGroup(id)
+	if group == nil || group.Epoch != command.Epoch {
+		return ErrConflict
+	}
+	// The memberships end at the command's first record, as Effects.RemovedUsers requires.
+	firstCount := min(1, len(command.Removals))
+	t.proposeRemovals(group, command.Removals[:firstCount])
+	var reports []*servicepb.MembershipReport
+	for _, user := range command.Users {
+		reports = append(reports, t.endMembership(group, user, t.GetMember(id, user)))
+	}
+	t.proposeRemovals(group, command.Removals[firstCount:])
+	t.logChange(group, &servicepb.ChangeLogEntry{RemovedUsers: command.Users})
+	t.queueReports(reports...)
+	t.saveGroup(group)
+	return nil
+}

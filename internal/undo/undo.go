@@ -1,0 +1,88 @@
+// Package undo lists and undoes a revoked device's membership changes, over the device or the Admin API.
+package undo
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const maxConcurrentRequests = 32
+
+// Client acts on the changes that one device of User has made from Since on.
+type Client struct {
+	User      string
+	DeviceKey []byte
+	Since     time.Time
+	CallList  func(context.Context, *korvelv1.ListMembershipChangesRequest) (*korvelv1.ListMembershipChangesResponse, error)
+	CallUndo  func(context.Context, *korvelv1.UndoMembershipChangesRequest) error
+}
+
+// ListChanges returns the changes of all pages, oldest first.
+func (c Client) ListChanges(ctx context.Context) (changes []*korvelv1.MembershipChange, err error) {
+	var cursor []byte
+	for {
+		page, err := c.CallList(ctx, &korvelv1.ListMembershipChangesRequest{
+			User: c.User, DeviceKey: c.DeviceKey, SinceUnixMs: c.Since.UnixMilli(), Cursor: cursor,
+		})
+		if err != nil {
+			return nil, err
+		}
+		changes, cursor = append(changes, page.GetChanges()...), page.GetNextCursor()
+		if len(cursor) == 0 {
+			slices.SortStableFunc(changes, func(a, b *korvelv1.MembershipChange) int { return cmp.Compare(a.UnixMs, b.UnixMs) })
+			return changes, nil
+		}
+	}
+}
+
+// UndoChanges undoes those of selected that are undoable, and returns the new list.
+func (c Client) UndoChanges(ctx context.Context, selected []*korvelv1.MembershipChange) ([]*korvelv1.MembershipChange, error) {
+	return c.undoByGroup(ctx, selected, false)
+}
+
+// UndoAllChanges is UndoChanges for every change, in one atomic step for each group.
+func (c Client) UndoAllChanges(ctx context.Context) ([]*korvelv1.MembershipChange, error) {
+	changes, err := c.ListChanges(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.undoByGroup(ctx, SelectByState(changes, korvelv1.MembershipChange_UNDOABLE), true)
+}
+
+func (c Client) undoByGroup(
+	ctx context.Context, selected []*korvelv1.MembershipChange, selectsAll bool,
+) ([]*korvelv1.MembershipChange, error) {
+	idsByGroup := map[string][][]byte{}
+	for _, change := range selected {
+		if groupID := string(change.GetGroupId()); !selectsAll || idsByGroup[groupID] == nil {
+			idsByGroup[groupID] = append(idsByGroup[groupID], change.GetId())
+		}
+	}
+	var calls errgroup.Group // An unavailable group does not stop the others.
+	calls.SetLimit(maxConcurrentRequests)
+	for groupID, ids := range idsByGroup {
+		for batch := range slices.Chunk(ids, korvelv1.MaxChangesPerUndo) {
+			calls.Go(func() error {
+				return c.CallUndo(ctx, &korvelv1.UndoMembershipChangesRequest{
+					User: c.User, DeviceKey: c.DeviceKey, SinceUnixMs: c.Since.UnixMilli(),
+					GroupId: []byte(groupID), ChangeIds: batch, All: selectsAll,
+				})
+			})
+		}
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return c.ListChanges(ctx)
+}
+
+// SelectByState returns the changes that have state.
+func SelectByState(changes []*korvelv1.MembershipChange, state korvelv1.MembershipChange_State) []*korvelv1.MembershipChange {
+	return slices.DeleteFunc(slices.Clone(changes), func(change *korvelv1.MembershipChange) bool { return change.State != state })
+}
