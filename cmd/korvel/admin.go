@@ -79,6 +79,7 @@ Exit codes: 0 success, 1 other failure, 2 invalid input, 3 sign-in refused, 4 no
 	s.addClientFlags(command)
 	command.AddCommand(s.newLoginCommand(), s.newUsersCommand(), s.newDevicesCommand(), s.newRevokeCommand(), s.newStatusCommand(),
 		s.newDeactivateCommand(), s.newAuditCommand(), s.newHealthCommand())
+	command.AddCommand(s.newChangeCommands()...)
 	return command
 }
 

@@ -69,9 +69,16 @@ func (s *adminSession) newDevicesCommand() *cobra.Command {
 }
 
 func (s *adminSession) printAccount(summary *korvelv1.AccountSummary) error {
-	rows := [][]any{{"ID", "NAME", "STATE", "ADDED"}}
+	rows := [][]any{{"ID", "NAME", "STATE", "ADDED", "LAST SEEN"}}
 	for _, device := range summary.Devices {
-		rows = append(rows, []any{abbreviateDeviceKey(device.Key), device.Name, formatEnumValue(device.State), formatUnixMilliseconds(device.CreatedUnixMs)})
+		lastSeen := formatUnixMilliseconds(device.LastSeenUnixMs)
+		if device.Connected {
+			lastSeen = "now"
+		}
+		rows = append(rows, []any{
+			abbreviateDeviceKey(device.Key), device.Name, formatEnumValue(device.State),
+			formatUnixMilliseconds(device.CreatedUnixMs), lastSeen,
+		})
 	}
 	if summary.Name != summary.User {
 		rows = append(rows, []any{fmt.Sprintf("The account %q belongs to %q.", summary.User, summary.Name)})
@@ -117,7 +124,11 @@ func (s *adminSession) newAuditCommand() *cobra.Command {
 			} else if len(entry.ActorDeviceKey) > 0 {
 				actor = "device " + abbreviateDeviceKey(entry.ActorDeviceKey)
 			}
-			rows = append(rows, []any{formatUnixMilliseconds(entry.UnixMs), entry.User, formatEnumValue(entry.Action), abbreviateDeviceKey(entry.DeviceKey), actor})
+			action := formatEnumValue(entry.Action)
+			if entry.RemovedUserCount > 0 {
+				action += fmt.Sprintf(": %d in group %x", entry.RemovedUserCount, entry.GroupId)
+			}
+			rows = append(rows, []any{formatUnixMilliseconds(entry.UnixMs), entry.User, action, abbreviateDeviceKey(entry.DeviceKey), actor})
 		}
 		return s.printResult(log, rows)
 	})

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,12 +29,14 @@ func (s *adminSession) newRevokeCommand() *cobra.Command {
 	var targets []*revocationTarget
 	var watch bool
 	var timeout time.Duration
+	isPreferred := isUnrevoked
 	parseTargets := func(_ *cobra.Command, arguments []string) (err error) {
 		switch {
 		case path == "" && len(arguments) == 2:
 			targets = []*revocationTarget{{user: arguments[0], selector: arguments[1]}}
 		case path != "" && len(arguments) == 0:
 			targets, err = readRevocationFile(path)
+			isPreferred = preferDevicesOlderThan(path)
 		default:
 			err = errors.New("expected either USER and DEVICE, or --file")
 		}
@@ -41,11 +45,7 @@ func (s *adminSession) newRevokeCommand() *cobra.Command {
 	command := s.newSubcommand("revoke {USER DEVICE | --file FILE}", "Revoke devices, by name or ID, and wait until they are locked out", parseTargets,
 		func(ctx context.Context, _ []string) error {
 			updateTargets(targets, func(target *revocationTarget) (*korvelv1.RevocationStatus, error) {
-				key, err := s.findDeviceKey(ctx, target)
-				if err != nil {
-					return nil, err
-				}
-				return s.client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: target.user, DeviceKey: key})
+				return s.revokeTarget(ctx, target, isPreferred)
 			})
 			goal := (*korvelv1.RevocationStatus).GetAcknowledged
 			if watch {
@@ -63,12 +63,34 @@ func addWatchFlags(command *cobra.Command, watch *bool, timeout *time.Duration) 
 	command.Flags().DurationVar(timeout, "timeout", 15*time.Minute, "maximum time to wait; the revocation continues afterwards")
 }
 
-func (s *adminSession) findDeviceKey(ctx context.Context, target *revocationTarget) ([]byte, error) {
+func (s *adminSession) revokeTarget(
+	ctx context.Context, target *revocationTarget, isPreferred devicePredicate,
+) (*korvelv1.RevocationStatus, error) {
 	summary, err := s.client.GetAccount(ctx, &korvelv1.GetAccountRequest{User: target.user})
 	if err != nil {
 		return nil, err
 	}
-	return selectDeviceKey(summary.Devices, target.selector)
+	key, err := selectDeviceKey(summary.Devices, target.selector, isPreferred)
+	if err != nil {
+		return nil, err
+	}
+	target.needsRecovery = needsRecovery(summary, key)
+	return s.client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: target.user, DeviceKey: key})
+}
+
+// needsRecovery reports whether the account is in use and has no active device besides revokedKey.
+func needsRecovery(summary *korvelv1.AccountSummary, revokedKey []byte) bool {
+	return !summary.Deactivated && !slices.ContainsFunc(summary.Devices, func(device *korvelv1.Device) bool {
+		return device.State == korvelv1.Device_ACTIVE && !bytes.Equal(device.Key, revokedKey)
+	})
+}
+
+func (s *adminSession) findRevokedKey(ctx context.Context, user, selector string) ([]byte, error) {
+	targets, err := s.listRevocations(ctx, user, []string{selector})
+	if err != nil {
+		return nil, err
+	}
+	return targets[0].status.DeviceKey, nil
 }
 
 func (s *adminSession) newStatusCommand() *cobra.Command {
@@ -94,7 +116,7 @@ func (s *adminSession) listRevocations(ctx context.Context, user string, selecto
 	summary, err := s.client.GetAccount(ctx, &korvelv1.GetAccountRequest{User: user})
 	var selectedKey []byte
 	if err == nil && len(selectors) > 0 {
-		selectedKey, err = selectDeviceKey(summary.Devices, selectors[0])
+		selectedKey, err = selectDeviceKey(summary.Devices, selectors[0], isRevoked)
 	}
 	if err != nil {
 		return nil, err
@@ -105,7 +127,9 @@ func (s *adminSession) listRevocations(ctx context.Context, user string, selecto
 	}
 	for _, status := range summary.Revocations {
 		if key := string(status.DeviceKey); selectedKey == nil || key == string(selectedKey) {
-			targets = append(targets, &revocationTarget{user: user, selector: names[key], status: status})
+			targets = append(targets, &revocationTarget{
+				user: user, selector: names[key], status: status, needsRecovery: needsRecovery(summary, nil),
+			})
 		}
 	}
 	if len(targets) == 0 {
@@ -141,9 +165,12 @@ func selectWaitingTargets(targets []*revocationTarget, goal revocationGoal) (wai
 func (s *adminSession) followTargets(ctx context.Context, targets []*revocationTarget, goal revocationGoal, timeout time.Duration) error {
 	// After an interrupt, the command still prints the current state.
 	callContext := context.WithoutCancel(ctx)
-	pollTargets := func(goal revocationGoal, listPending bool) {
-		updateTargets(selectWaitingTargets(targets, goal), func(target *revocationTarget) (*korvelv1.RevocationStatus, error) {
-			return s.client.GetRevocation(callContext, &korvelv1.GetDeviceRevocationRequest{User: target.user, DeviceKey: target.status.DeviceKey, ListPending: listPending})
+	pollTargets := func(isSkipped revocationGoal, isFinal bool) {
+		updateTargets(selectWaitingTargets(targets, isSkipped), func(target *revocationTarget) (*korvelv1.RevocationStatus, error) {
+			return s.client.GetRevocation(callContext, &korvelv1.GetDeviceRevocationRequest{
+				User: target.user, DeviceKey: target.status.DeviceKey,
+				ListPending: isFinal && (s.useJSON || !goal(target.status)), CountChanges: isFinal,
+			})
 		})
 	}
 	previousProgress := ""
@@ -155,12 +182,23 @@ func (s *adminSession) followTargets(ctx context.Context, targets []*revocationT
 		time.Sleep(adminPollInterval)
 		pollTargets(goal, false)
 	}
-	if s.useJSON {
-		pollTargets((*korvelv1.RevocationStatus).GetDone, true)
-	} else {
-		pollTargets(goal, true)
+	pollTargets(func(*korvelv1.RevocationStatus) bool { return false }, true)
+	err := s.printTargets(targets)
+	s.printNextSteps(targets)
+	return cmp.Or(err, checkTargets(targets, goal))
+}
+
+func (s *adminSession) printNextSteps(targets []*revocationTarget) {
+	for _, target := range targets {
+		if target.needsRecovery && target.status != nil {
+			fmt.Fprintf(s.errorOutput,
+				"Warning: user %q has no active device left, and must recover the account by signing in on a new one.\n", target.user)
+		}
+		if target.status.GetMembershipChangeCount() > 0 {
+			fmt.Fprintf(s.errorOutput, `Device %s of user %q changed memberships. Review them with "korvel admin changes".`+"\n",
+				abbreviateDeviceKey(target.status.DeviceKey), target.user)
+		}
 	}
-	return cmp.Or(s.printTargets(targets), checkTargets(targets, goal))
 }
 
 func summarizeTargets(targets []*revocationTarget) string {
@@ -214,14 +252,20 @@ func (s *adminSession) printTargets(targets []*revocationTarget) error {
 	if s.useJSON {
 		return s.printTargetsAsJSON(targets)
 	}
-	rows, pendingRows := [][]any{{"USER", "DEVICE", "ID", "STATE", "REFRESHED", "EVICTED", "PENDING", "SEAL"}}, [][]any{}
+	rows := [][]any{{"USER", "DEVICE", "ID", "STATE", "REFRESHED", "EVICTED", "PENDING", "SEAL", "MEMBERSHIP CHANGES"}}
+	var pendingRows [][]any
 	for _, target := range targets {
 		status := target.status
 		rows = append(rows, []any{target.user, target.selector, abbreviateDeviceKey(status.GetDeviceKey()), target.describeState(),
-			status.GetRefreshedCount(), status.GetEvictedCount(), status.GetPendingCount(), describeSeal(status.GetSealed())})
+			status.GetRefreshedCount(), status.GetEvictedCount(), status.GetPendingCount(), describeSeal(status.GetSealed()),
+			describeChangeCount(status)})
 		for _, group := range status.GetPending() {
+			reason := formatEnumValue(group.Reason)
+			if target.needsRecovery && group.Reason == korvelv1.PendingGroup_AWAITING_SIBLING {
+				reason = "awaiting recovery"
+			}
 			pendingRows = append(pendingRows, []any{
-				target.user, target.selector, hex.EncodeToString(group.GroupId), formatEnumValue(group.Reason), describeSeal(group.Sealed),
+				target.user, target.selector, hex.EncodeToString(group.GroupId), reason, describeSeal(group.Sealed),
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/csv"
 	"encoding/hex"
 	"errors"
@@ -30,6 +31,8 @@ type revocationTarget struct {
 	// status is the latest one received, and err is the failure of the latest call.
 	status *korvelv1.RevocationStatus
 	err    error
+	// needsRecovery is set if the user has no other active device.
+	needsRecovery bool
 }
 
 // revocationColumns holds the field indexes of a revocation file.
@@ -70,50 +73,111 @@ func readRevocationFile(path string) ([]*revocationTarget, error) {
 	return targets, nil
 }
 
+// separators are those with which spreadsheets save a table as text.
+const separators = ",;\t"
+
+func newListReader(text []byte, separator rune) *csv.Reader {
+	reader := csv.NewReader(bytes.NewReader(text))
+	// TrimLeadingSpace would also drop the empty fields between tabs.
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
+	return reader
+}
+
+// readFields returns the next row that is not empty, without surrounding spaces.
+func readFields(reader *csv.Reader) (fields []string, err error) {
+	for err == nil && strings.Join(fields, "") == "" {
+		fields, err = reader.Read()
+		for index := range fields {
+			fields[index] = strings.TrimSpace(fields[index])
+		}
+	}
+	return fields, err
+}
+
+// openRevocationList returns a reader of the rows after the header, which may follow title rows of one
+// cell. The separator is the one with which there is a header, or else the first in text.
+func openRevocationList(text []byte) (*csv.Reader, revocationColumns) {
+	for _, separator := range separators {
+		reader := newListReader(text, separator)
+		fields, err := readFields(reader)
+		for err == nil && strings.Join(fields[1:], "") == "" {
+			fields, err = readFields(reader)
+		}
+		if columns, isHeader := parseHeader(fields); isHeader && err == nil {
+			return reader, columns
+		}
+	}
+	separator := ','
+	if index := bytes.IndexAny(text, separators); index >= 0 {
+		separator = rune(text[index])
+	}
+	return newListReader(text, separator), revocationColumns{user: 0, device: 1, count: 2}
+}
+
 // parseRevocationList reads CSV rows of user and device, or of the columns that a header names.
 func parseRevocationList(input io.Reader) (targets []*revocationTarget, err error) {
-	reader, columns := csv.NewReader(input), revocationColumns{user: 0, device: 1, count: 2}
-	reader.FieldsPerRecord, reader.TrimLeadingSpace = -1, true
+	text, err := io.ReadAll(input)
+	if err != nil {
+		return nil, err
+	}
+	reader, columns := openRevocationList(text)
 	for {
-		fields, err := reader.Read()
+		fields, err := readFields(reader)
 		if errors.Is(err, io.EOF) {
 			return targets, nil
 		} else if err != nil {
 			return nil, err
 		}
-		for index := range fields {
-			fields[index] = strings.TrimSpace(fields[index])
-		}
-		if named, isHeader := parseHeader(fields); isHeader && len(targets) == 0 {
-			columns = named
-		} else if target := columns.parseRow(fields); target != nil {
+		if target := columns.parseRow(fields); target != nil {
 			targets = append(targets, target)
-		} else if strings.Join(fields, "") != "" {
+		} else {
 			line, _ := reader.FieldPos(0)
-			return nil, fmt.Errorf("line %d is %.80q, expected user and device, separated by a comma; other columns need a header", line, strings.Join(fields, ","))
+			return nil, fmt.Errorf("line %d is %.80q, expected user and device, separated by %q; other columns need a header",
+				line, strings.Join(fields, string(reader.Comma)), reader.Comma)
 		}
 	}
 }
 
-// selectDeviceKey returns the key of the one device whose name is selector or whose ID starts with
-// it. Revoked devices match too, so repeating a command never selects a replacement of the same name.
-func selectDeviceKey(devices []*korvelv1.Device, selector string) ([]byte, error) {
-	var key []byte
-	var matches []string
+type devicePredicate = func(*korvelv1.Device) bool
+
+func isRevoked(device *korvelv1.Device) bool { return device.State == korvelv1.Device_REVOKED }
+
+func isUnrevoked(device *korvelv1.Device) bool { return !isRevoked(device) }
+
+// preferDevicesOlderThan keeps a second run of the file at path from revoking replacements of the same names.
+func preferDevicesOlderThan(path string) devicePredicate {
+	info, err := os.Stat(path)
+	return func(device *korvelv1.Device) bool {
+		return err == nil && isUnrevoked(device) && device.CreatedUnixMs <= info.ModTime().UnixMilli()
+	}
+}
+
+// selectDeviceKey returns the key of the device whose name is selector or whose ID starts with it. Of
+// several such devices, exactly one must be preferred.
+func selectDeviceKey(devices []*korvelv1.Device, selector string, isPreferred devicePredicate) ([]byte, error) {
+	var matches []*korvelv1.Device
+	var descriptions []string
+	hasIDMatch := false
 	for _, device := range devices {
 		hasPrefix := len(selector) >= minDeviceIDPrefixLength && strings.HasPrefix(hex.EncodeToString(device.Key), strings.ToLower(selector))
 		if hasPrefix && len(selector) == hex.EncodedLen(len(device.Key)) {
 			return device.Key, nil
 		}
 		if hasPrefix || strings.EqualFold(norm.NFC.String(device.Name), norm.NFC.String(selector)) {
-			key, matches = device.Key, append(matches, fmt.Sprintf("%x (%s)", device.Key, formatEnumValue(device.State)))
+			matches, hasIDMatch = append(matches, device), hasIDMatch || hasPrefix
+			descriptions = append(descriptions,
+				fmt.Sprintf("%x (%s, added %s)", device.Key, formatEnumValue(device.State), formatUnixMilliseconds(device.CreatedUnixMs)))
 		}
 	}
-	switch len(matches) {
-	case 0:
+	if len(matches) == 0 {
 		return nil, newAdminError(adminExitNotFound, "no device has the name or ID %q", selector)
-	case 1:
-		return key, nil
 	}
-	return nil, newAdminError(adminExitInvalid, "%q matches several devices, use one of these IDs: %s", selector, strings.Join(matches, ", "))
+	if len(matches) > 1 && !hasIDMatch {
+		matches = slices.DeleteFunc(matches, func(device *korvelv1.Device) bool { return !isPreferred(device) })
+	}
+	if len(matches) != 1 {
+		return nil, newAdminError(adminExitInvalid, "%q matches several devices, use one of these IDs: %s",
+			selector, strings.Join(descriptions, ", "))
+	}
+	return matches[0].Key, nil
 }

@@ -104,6 +104,8 @@ func TestAdminCommands(t *testing.T) {
 	kofi.Connect()
 	h.runAdmin(0, `"done":true.*"refreshed_count":1`, "status", "kofi", "--watch", "--json")
 
+	h.checkTheftCommands(kofi)
+
 	h.requireNoError(h.Cluster.Nodes()[0].Kill())
 	path := writeRevocationFile(t, "absent,laptop\nama,laptop\nkofi,laptop\n")
 	h.runAdmin(adminExitNotFound, "absent.*failed.*\nama.*done.*\nkofi.*done", "revoke", "--file", path, "--watch")
@@ -116,9 +118,38 @@ func TestAdminCommands(t *testing.T) {
 	h.runAdmin(adminExitUnavailable, "^$", "health")
 }
 
+// checkTheftCommands revokes a user's only device, undoes its changes, and revokes its replacement of the same name.
+func (h adminHarness) checkTheftCommands(colleague *fixture.Device) {
+	stolen, err := h.StartDevice(h.ctx, deviceengine.Enrol, h.BuildConfig("esi", "laptop"))
+	h.requireNoError(err)
+	group, err := stolen.CreateGroupWith(h.ctx, colleague.User(), "ama")
+	h.requireNoError(err)
+	path := writeRevocationFile(h.T, "user;device\r\nesi;laptop\r\n")
+	h.runAdmin(0, `locked out .* 2\n`, "revoke", "--file", path)
+	h.runAdmin(adminExitIncomplete, "awaiting recovery", "status", "esi")
+
+	listed := h.runAdmin(0, "can still read: 2", "changes", "esi", "laptop", "--since", "1h")
+	changeID := regexp.MustCompile(`(\w+) .* ama +undoable`).FindStringSubmatch(listed)[1]
+	h.runAdmin(adminExitInvalid, "^$", "undo", "esi", "laptop", "--all")
+	h.runAdmin(adminExitInvalid, "^$", "changes", "esi", "laptop", "--since", "2999-01-01")
+	h.runAdmin(adminExitNotFound, "^$", "undo", "esi", "laptop", changeID, "absent")
+	h.runAdmin(0, "(?s)ama +undone.*can still read: 1", "undo", "esi", "laptop", changeID)
+	h.runAdmin(0, "additions undone: 1 in group "+group.String(), "audit", "esi")
+
+	replacement, err := h.StartDevice(h.ctx, deviceengine.Recover, h.BuildConfig("esi", "laptop"))
+	h.requireNoError(err)
+	h.runAdmin(0, "Nothing is left", "undo", "esi", "laptop", "--all", "--since", "2020-01-01 09:30")
+	h.runAdmin(adminExitInvalid, "failed", "revoke", "--file", path)
+	h.runAdmin(0, replacement.ID().String()[:12], "revoke", "esi", "laptop")
+}
+
 func TestRevocationFileFormats(t *testing.T) {
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("kofi,laptop\r\n")
-	for _, content := range []string{"kofi,laptop", "\ufeffUser,Device\r\n\r\n  \r\nkofi , \"laptop\"\r\n,\r\n", utf16, "kofi,laptop,\n", "ticket,device,user\n7,laptop,kofi"} {
+	for _, content := range []string{
+		"kofi,laptop", "\ufeffUser,Device\r\n\r\n  \r\nkofi , \"laptop\"\r\n,\r\n", utf16, "kofi,laptop,\n",
+		"ticket,device,user\n7,laptop,kofi", "kofi;laptop\r\n", "Note, internal;User;Device\nlost, Monday;kofi;laptop",
+		"sep=;\nStolen, January;;\n\nuser;device\nkofi;laptop", "ticket\tuser\tdevice\n\tkofi\tlaptop",
+	} {
 		targets, err := readRevocationFile(writeRevocationFile(t, content))
 		if err != nil || len(targets) != 1 || *targets[0] != (revocationTarget{user: "kofi", selector: "laptop"}) {
 			t.Errorf("file %q gave targets %v and error %v, expected kofi's laptop", content, targets, err)
@@ -144,9 +175,10 @@ func TestUnknownSubcommandFails(t *testing.T) {
 func TestDeviceSelectorMustBeUnambiguous(t *testing.T) {
 	devices := []*korvelv1.Device{
 		{Key: []byte("jjjjj"), Name: "laptop", State: korvelv1.Device_REVOKED}, {Key: []byte("kkkkk"), Name: "Laptop"}, {Key: []byte("lllll"), Name: "6b6b6b6b6b"},
+		{Key: []byte("mmmmm"), Name: "phone"}, {Key: []byte("nnnnn"), Name: "phone"},
 	}
-	for selector, expected := range map[string]int{"laptop": adminExitInvalid, "6b": adminExitNotFound, "6B6B6B6B": 0, "6b6b6b6b6b": 0} {
-		if key, err := selectDeviceKey(devices, selector); getAdminExitCode(err) != expected || err == nil && string(key) != "kkkkk" {
+	for selector, expected := range map[string]int{"laptop": 0, "phone": adminExitInvalid, "6b": adminExitNotFound, "6B6B6B6B": 0, "6b6b6b6b6b": 0} {
+		if key, err := selectDeviceKey(devices, selector, isUnrevoked); getAdminExitCode(err) != expected || err == nil && string(key) != "kkkkk" {
 			t.Errorf("selector %q gave key %x and error %v, expected exit code %d", selector, key, err, expected)
 		}
 	}

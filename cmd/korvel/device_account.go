@@ -19,8 +19,8 @@ func (s *deviceSession) newAccountCommands() []*cobra.Command {
 		s.newCommand("recover USER NAME", "Revoke every earlier device and rejoin all groups", cobra.ExactArgs(2), s.recoverAccount),
 		s.newCommand("approve CODE", "Add the device that shows CODE", cobra.ExactArgs(1), s.withDevice(s.approveLink)),
 		s.newCommand("list", "List the account's devices", cobra.NoArgs, s.withDevice(s.listDevices)),
-		s.newCommand("revoke DEVICE", "Revoke a device, by name or ID, and refresh every group", cobra.ExactArgs(1), s.withTarget(s.revokeDevice)),
-		s.newCommand("status DEVICE", "Show a revocation and its pending groups", cobra.ExactArgs(1), s.withTarget(s.showRevocation)),
+		s.newCommand("revoke DEVICE", "Revoke a device, by name or ID, and refresh every group", cobra.ExactArgs(1), s.withTarget(isUnrevoked, s.revokeDevice)),
+		s.newCommand("status DEVICE", "Show a revocation and its pending groups", cobra.ExactArgs(1), s.withTarget(isRevoked, s.showRevocation)),
 		s.newCommand("sync", "Catch up, finish pending revocations and print the state digest", cobra.NoArgs, s.withDevice(s.syncDevice)),
 	}
 }
@@ -36,18 +36,26 @@ func (s *deviceSession) startWith(start func(context.Context, device.Config) (*d
 }
 
 // withTarget resolves the first argument to one of the account's devices.
-func (s *deviceSession) withTarget(run func(context.Context, device.ID) error) deviceAction {
+func (s *deviceSession) withTarget(isPreferred devicePredicate, run func(context.Context, device.ID) error) deviceAction {
 	return s.withDevice(func(ctx context.Context, arguments []string) error {
-		devices, err := s.device.ListDevices(ctx)
+		target, err := s.findTarget(ctx, arguments[0], isPreferred)
 		if err != nil {
 			return err
 		}
-		key, err := selectDeviceKey(devices, arguments[0])
-		if err != nil {
-			return err
-		}
-		return run(ctx, device.ID(key))
+		return run(ctx, target)
 	})
+}
+
+func (s *deviceSession) findTarget(ctx context.Context, selector string, isPreferred devicePredicate) (device.ID, error) {
+	devices, err := s.device.ListDevices(ctx)
+	if err != nil {
+		return device.ID{}, err
+	}
+	key, err := selectDeviceKey(devices, selector, isPreferred)
+	if err != nil {
+		return device.ID{}, err
+	}
+	return device.ID(key), nil
 }
 
 func (s *deviceSession) linkDevice(ctx context.Context, config device.Config) (*device.Device, error) {
@@ -93,18 +101,22 @@ func (s *deviceSession) listDevices(ctx context.Context, _ []string) error {
 
 func (s *deviceSession) revokeDevice(ctx context.Context, target device.ID) error {
 	status, err := s.device.Revoke(ctx, target)
-	if err == nil && target != s.device.ID() {
-		progress := rate.Sometimes{Interval: time.Second}
-		status, err = s.device.WatchRevocation(ctx, target, func(status *korvelv1.RevocationStatus) {
-			progress.Do(func() {
-				fmt.Fprintln(s.errorOutput, "Pending groups:", status.PendingCount, "unsealed:", status.UnsealedCount)
-			})
-		})
-	}
 	if err != nil {
 		return err
 	}
-	return s.printRevocation(status)
+	if target == s.device.ID() {
+		return s.printRevocation(status)
+	}
+	progress := rate.Sometimes{Interval: time.Second}
+	_, err = s.device.WatchRevocation(ctx, target, func(status *korvelv1.RevocationStatus) {
+		progress.Do(func() {
+			fmt.Fprintln(s.errorOutput, "Pending groups:", status.PendingCount, "unsealed:", status.UnsealedCount)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return s.showRevocation(ctx, target)
 }
 
 func (s *deviceSession) showRevocation(ctx context.Context, target device.ID) error {
@@ -119,10 +131,14 @@ func (s *deviceSession) printRevocation(status *korvelv1.RevocationStatus) error
 	rows := [][]any{
 		{"locked out", status.Acknowledged}, {"sealed", status.Sealed}, {"done", status.Done},
 		{"refreshed", status.RefreshedCount}, {"evicted", status.EvictedCount}, {"pending", status.PendingCount},
-		{"unsealed", status.UnsealedCount},
+		{"unsealed", status.UnsealedCount}, {"membership changes", describeChangeCount(status)},
 	}
 	for _, group := range status.Pending {
 		rows = append(rows, []any{fmt.Sprintf("%x", group.GroupId), formatEnumValue(group.Reason), describeSeal(group.Sealed)})
+	}
+	if status.GetMembershipChangeCount() > 0 {
+		fmt.Fprintf(s.errorOutput, "Users whom the device added can still read. Review them with: korvel device changes %s\n",
+			abbreviateDeviceKey(status.DeviceKey))
 	}
 	return s.printResult(status, rows)
 }

@@ -67,7 +67,16 @@ func TestDeviceCommands(t *testing.T) {
 		t.Fatalf("a second receive printed %q", output)
 	}
 
+	runCommand("mallory", "enrol", "mallory", "desktop")
+	runCommand("esi", "enrol", "esi", "desktop")
+	runCommand("ama", "add", group, "esi")
+	runCommand("laptop", "add", group, "mallory")
+	runCommand("laptop", "remove", group, "esi")
 	requireSubstring(runCommand("phone", "revoke", "laptop", "--json"), `"done":true`)
+	requireSubstring(runCommand("phone", "status", "laptop"), "membership changes  2")
+	changeID := strings.Fields(strings.Split(runCommand("phone", "changes", "laptop"), "\n")[1])[0]
+	requireSubstring(runCommand("phone", "undo", "laptop", changeID), "mallory  undone")
+	requireSubstring(runCommand("phone", "undo", "laptop", "--all", "--since", "1h"), group+` must add "esi" again`)
 	requireSubstring(runCommand("phone", "status", "laptop", "--json"), `"refreshed_count":1`)
 	requireSubstring(runCommand("phone", "list"), "revoked  laptop")
 	if err := executeCommand(io.Discard, "laptop", "send", group, "text"); !errors.Is(err, device.ErrRevoked) {

@@ -45,7 +45,9 @@ func convertProtoMessage(message proto.Message) map[string]any {
 	fields := reflection.Descriptor().Fields()
 	for index := range fields.Len() {
 		field := fields.Get(index)
-		object[field.TextName()] = convertProtoValue(field, reflection.Get(field))
+		if !field.HasOptionalKeyword() || reflection.Has(field) {
+			object[field.TextName()] = convertProtoValue(field, reflection.Get(field))
+		}
 	}
 	return object
 }

@@ -36,6 +36,7 @@ type demo struct {
 	stolenSecrets  *deviceengine.Secrets
 	claimedPackage *deviceengine.KeyPackage
 	control, probe fixture.Probe
+	intrusion
 }
 
 // Run runs the demo and returns an error if any step or check fails.
@@ -50,8 +51,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer func() { err = errors.Join(err, d.Close()) }()
 	d.printLine("Started delivery nodes on %v.", d.Cluster.ClientAddresses())
 	for _, step := range []func(context.Context) error{
-		d.createDevices, d.createGroups, d.stealLaptop, d.revokeLaptop,
-		d.checkLockout, d.checkSecrecy, d.checkKeyPackage, d.checkSiblings,
+		d.createDevices, d.createGroups, d.prepareIntrusion, d.stealLaptop, d.changeMembers, d.revokeLaptop,
+		d.checkLockout, d.checkSecrecy, d.checkKeyPackage, d.checkSiblings, d.undoChanges,
 	} {
 		stepContext, cancel := context.WithTimeout(ctx, 10*time.Minute)
 		err := step(stepContext)
