@@ -53,7 +53,7 @@ func constructWebSocket(url string) (_ js.Value, err error) {
 			err = fmt.Errorf("opening %s: %v", url, exception)
 		}
 	}()
-	return js.Global().Get("WebSocket").New(url), nil
+	return js.Global().Get("WebSocket").New(url, korvelv1.SplitFramesProtocol), nil
 }
 
 func (s *browserSocket) addListener() {
@@ -119,12 +119,17 @@ func (s *browserSocket) takeMessage() (message js.Value, isFound bool) {
 }
 
 func (s *browserSocket) Recv() (*korvelv1.ServerFrame, error) {
-	for {
+	for encoded := []byte(nil); ; {
 		if message, isFound := s.takeMessage(); isFound {
 			s.health.recordRead()
 			array := js.Global().Get("Uint8Array").New(message)
-			frame, encoded := &korvelv1.ServerFrame{}, make([]byte, array.Length())
-			js.CopyBytesToGo(encoded, array)
+			part := make([]byte, array.Length())
+			js.CopyBytesToGo(part, array)
+			encoded = append(encoded, part...)
+			if len(part) == korvelv1.FramePartBytes {
+				continue
+			}
+			frame := &korvelv1.ServerFrame{}
 			return frame, frame.UnmarshalVT(encoded)
 		} else if err := context.Cause(s.ctx); err != nil {
 			return nil, err

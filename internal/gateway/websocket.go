@@ -14,6 +14,7 @@ var upgrader = websocket.Upgrader{
 	ReadBufferSize:   128, // crypto/tls already buffers
 	WriteBufferSize:  16 << 10,
 	WriteBufferPool:  &sync.Pool{},
+	Subprotocols:     []string{korvelv1.SplitFramesProtocol},
 	// A session is authenticated by a signature, never by a cookie, so any origin may connect.
 	CheckOrigin: func(*http.Request) bool { return true },
 }
@@ -42,6 +43,12 @@ func (s *webSocketStream) ReadFrame() ([]byte, error) {
 }
 
 func (s *webSocketStream) WriteFrame(frame []byte) error {
+	for len(frame) >= korvelv1.FramePartBytes && s.connection.Subprotocol() == korvelv1.SplitFramesProtocol {
+		if err := s.connection.WriteMessage(websocket.BinaryMessage, frame[:korvelv1.FramePartBytes]); err != nil {
+			return err
+		}
+		frame = frame[korvelv1.FramePartBytes:]
+	}
 	return s.connection.WriteMessage(websocket.BinaryMessage, frame)
 }
 
