@@ -27,8 +27,8 @@ type SealWait struct {
 	// Version changes when a waiting request should read the group again.
 	Version uint64
 
-	lastInquiry, lastSenderInquiry time.Time
-	verdicts                       map[string]servicepb.ExpediteResponse_Verdict
+	lastInquiry, lastSenderInquiry, firstSenderInquiry time.Time
+	verdicts                                           map[string]servicepb.ExpediteResponse_Verdict
 	// budgets has one token for each InquiryInterval.
 	budgets map[string]*rate.Limiter
 }
@@ -50,9 +50,15 @@ func (w *SealWait) StartInquiry(users []string, isSender bool, now time.Time) (o
 	if !isSender {
 		return nil, true
 	}
+	if now.Sub(w.lastSenderInquiry) >= verdictLifetime {
+		w.firstSenderInquiry = now
+	}
 	w.lastSenderInquiry = now
 	return slices.DeleteFunc(slices.Clone(users), func(user string) bool { return w.chargeBudget(user, now) }), true
 }
+
+// GetWaitTime returns for how long senders had waited without interruption at their latest inquiry.
+func (w *SealWait) GetWaitTime() time.Duration { return w.lastSenderInquiry.Sub(w.firstSenderInquiry) }
 
 func (w *SealWait) chargeBudget(user string, now time.Time) (isWithinBudget bool) {
 	if w.budgets == nil {

@@ -779,7 +779,9 @@ type ExpediteRequest struct {
 	GroupId []byte                 `protobuf:"bytes,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	Users   []string               `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
 	// The time for which the group's shard has had its present leader.
-	AvailableMs   int64 `protobuf:"varint,3,opt,name=available_ms,json=availableMs,proto3" json:"available_ms,omitempty"`
+	AvailableMs int64 `protobuf:"varint,3,opt,name=available_ms,json=availableMs,proto3" json:"available_ms,omitempty"`
+	// The time for which the group's senders have waited without interruption, for any users.
+	WaitedMs      int64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +833,13 @@ func (x *ExpediteRequest) GetUsers() []string {
 func (x *ExpediteRequest) GetAvailableMs() int64 {
 	if x != nil {
 		return x.AvailableMs
+	}
+	return 0
+}
+
+func (x *ExpediteRequest) GetWaitedMs() int64 {
+	if x != nil {
+		return x.WaitedMs
 	}
 	return 0
 }
@@ -1634,11 +1643,12 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1b\n" +
 	"\tgroup_ids\x18\x03 \x03(\fR\bgroupIds\x12\x1f\n" +
 	"\vdevice_keys\x18\x04 \x03(\fR\n" +
-	"deviceKeys\"e\n" +
+	"deviceKeys\"\x82\x01\n" +
 	"\x0fExpediteRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x12!\n" +
-	"\favailable_ms\x18\x03 \x01(\x03R\vavailableMs\"\x8d\x01\n" +
+	"\favailable_ms\x18\x03 \x01(\x03R\vavailableMs\x12\x1b\n" +
+	"\twaited_ms\x18\x04 \x01(\x03R\bwaitedMs\"\x8d\x01\n" +
 	"\x10ExpediteResponse\x12D\n" +
 	"\bverdicts\x18\x01 \x03(\x0e2(.korvel.service.ExpediteResponse.VerdictR\bverdicts\"3\n" +
 	"\aVerdict\x12\r\n" +

@@ -314,6 +314,7 @@ func (m *ExpediteRequest) CloneVT() *ExpediteRequest {
 	}
 	r := new(ExpediteRequest)
 	r.AvailableMs = m.AvailableMs
+	r.WaitedMs = m.WaitedMs
 	if rhs := m.GroupId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1374,6 +1375,11 @@ func (m *ExpediteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaitedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedMs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.AvailableMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvailableMs))
@@ -2468,6 +2474,9 @@ func (m *ExpediteRequest) SizeVT() (n int) {
 	}
 	if m.AvailableMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AvailableMs))
+	}
+	if m.WaitedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4481,6 +4490,25 @@ func (m *ExpediteRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AvailableMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedMs", wireType)
+			}
+			m.WaitedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

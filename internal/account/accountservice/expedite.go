@@ -52,23 +52,25 @@ func (s *service) expediteRefreshes(ctx context.Context, request *servicepb.Expe
 			return nil, err
 		}
 		leader.publisher.enqueueUrgentGroup(user, state, request.GroupId)
-		groupAvailableFor := time.Duration(request.AvailableMs) * time.Millisecond
 		decisions.Go(func() {
-			response.Verdicts[index] = leader.reconciler.decideVerdict(ctx, user, state, groupAvailableFor)
+			response.Verdicts[index] = leader.reconciler.decideVerdict(ctx, user, state, request)
 		})
 	}
 	return response, nil
 }
 
 func (r *reconciler) decideVerdict(
-	ctx context.Context, user string, state *accountpb.Account, groupAvailableFor time.Duration,
+	ctx context.Context, user string, state *accountpb.Account, request *servicepb.ExpediteRequest,
 ) servicepb.ExpediteResponse_Verdict {
 	if len(state.GetActiveKeys()) == 0 {
 		return servicepb.ExpediteResponse_EVICT
 	}
 	isOnline := r.config.IsOnline(r.replica.ShardID(), user)
 	activity, isPending := r.observePresence(user, isOnline)
-	isAbsent := time.Since(activity.onlineTime) >= r.config.SiblingTimeout
+	groupAvailableFor := time.Duration(request.AvailableMs) * time.Millisecond
+	// The absent users of one group share one timeout, or successive revocations would add theirs up.
+	isAbsent := time.Since(activity.onlineTime) >= r.config.SiblingTimeout ||
+		!isOnline && request.WaitedMs >= r.config.SiblingTimeout.Milliseconds()
 	isStalled := min(time.Since(activity.progressTime), groupAvailableFor) >= stallTimeoutFactor*r.config.SiblingTimeout
 	if isPending && (isAbsent || isStalled) {
 		deviceKeys, isKnown := r.config.GetPresence(ctx, r.replica.ShardID(), user)

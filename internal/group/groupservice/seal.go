@@ -85,7 +85,7 @@ func (c *call) waitForRefreshes(coordinator *coordinator, timeout time.Duration,
 		}
 		now := time.Now()
 		if overdueUsers, isDue := coordinator.sealWait.StartInquiry(state.awaitedUsers, isSender, now); isDue {
-			c.startInquiry(state.awaitedUsers, overdueUsers, isSender)
+			c.startInquiry(state.awaitedUsers, overdueUsers, isSender, coordinator.sealWait.GetWaitTime())
 		}
 		if !now.Before(deadline) || c.ctx.Err() != nil || !isSender && !coordinator.sealWait.ExpectsRefresh(state.awaitedUsers) {
 			return state, nil
@@ -97,7 +97,7 @@ func (c *call) waitForRefreshes(coordinator *coordinator, timeout time.Duration,
 }
 
 // startInquiry calls each account shard in a goroutine of its own, so that an unavailable one delays no other.
-func (c *call) startInquiry(users, overdueUsers []string, mayEvict bool) {
+func (c *call) startInquiry(users, overdueUsers []string, mayEvict bool, waitTime time.Duration) {
 	ctx := c.replica.LeaderContext() // The calls outlive the request.
 	if ctx == nil {
 		return
@@ -108,14 +108,14 @@ func (c *call) startInquiry(users, overdueUsers []string, mayEvict bool) {
 		batches[destination] = append(batches[destination], user)
 	}
 	for destination, batch := range batches {
-		go background.expediteRefreshes(destination, batch, overdueUsers, mayEvict)
+		go background.expediteRefreshes(destination, batch, overdueUsers, mayEvict, waitTime)
 	}
 }
 
-func (c *call) expediteRefreshes(destination shard.ID, users, overdueUsers []string, mayEvict bool) {
+func (c *call) expediteRefreshes(destination shard.ID, users, overdueUsers []string, mayEvict bool, waitTime time.Duration) {
 	ctx, cancel := context.WithTimeout(c.ctx, inquiryTimeout)
 	defer cancel()
-	request := &servicepb.ExpediteRequest{GroupId: c.id[:], Users: users}
+	request := &servicepb.ExpediteRequest{GroupId: c.id[:], Users: users, WaitedMs: waitTime.Milliseconds()}
 	if start := c.leadershipStart.Load(); start != nil {
 		request.AvailableMs = time.Since(*start).Milliseconds()
 	}
