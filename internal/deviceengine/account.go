@@ -13,6 +13,7 @@ import (
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/deviceengine/persist"
+	"korvel.example/korvel/internal/deviceengine/refresh"
 	"korvel.example/korvel/internal/deviceengine/storepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -52,7 +53,6 @@ type account struct {
 	ranges           []*korvelv1.GenerationRange
 	reservationCount int
 	revocations      map[ID]*korvelv1.RevocationStatus
-	awaitsCredential bool
 	// lastResortSequence is the latest head at which the service had a current last-resort KeyPackage.
 	lastResortSequence uint64
 	// doneCount is the count of the latest revocation that was done at the membership cursor.
@@ -226,20 +226,15 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	err = change.apply(update)
 	isComplete = !update.HasMore && a.stored.Sequence >= update.HeadSequence && a.stored.MembershipVersion >= update.MembershipVersion
 	needsInnerWork := a.needsInnerWork()
-	// Deferred work yields from the revocation on, not only once the credential allows a refresh.
-	if awaitsCredential := !a.hasCurrentCredential(); awaitsCredential != a.awaitsCredential {
-		if a.awaitsCredential = awaitsCredential; awaitsCredential {
-			d.refresher.beginWork()
-		} else {
-			defer d.refresher.endWork()
+	for _, id := range update.UrgentGroupIds {
+		if len(id) == len(GroupID{}) {
+			change.event.UrgentGroups = append(change.event.UrgentGroups, GroupID(id))
 		}
 	}
+	d.refresher.reportAccount(change.event, change.changedGroups)
 	a.mutex.Unlock()
 	a.changed.broadcast()
 
-	d.enableRefresh(change.ownRemovalCount)
-	d.shareRefresh(change.share)
-	d.expediteRefreshes(update.UrgentGroupIds)
 	for _, g := range change.changedGroups {
 		g.schedule()
 	}
@@ -249,9 +244,7 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	if needsInnerWork {
 		d.scheduleTask(&a.innerTask, a.maintainInnerGroup)
 	}
-	if d.refresher.enabledCount.Load() < a.revocationCount.Load() {
-		d.scheduleTask(&d.refresher.takeoverTask, d.takeOverRefresh)
-	} else if d.isPoolLow(update.KeyPackageCount, update.HasLastResort) {
+	if d.isPoolLow(update.KeyPackageCount, update.HasLastResort) && queryScheduler(&d.refresher, (*refresh.Scheduler).IsResponsible) {
 		d.scheduleTask(&a.keyPackageTask, d.replenishKeyPackages)
 	}
 	return isComplete, err
@@ -262,10 +255,8 @@ type accountChange struct {
 	*account
 	changes                     []store.Change
 	changedGroups, joinedGroups []*group
-	// ownRemovalCount is the revocation count after an inner Remove by this device.
-	ownRemovalCount uint64
-	// share is set after an inner Remove by a sibling.
-	share refreshShare
+	// event has OwnCount after an inner Remove by this device, and Share after one by a sibling.
+	event refresh.AccountChanged
 }
 
 func (c *accountChange) apply(update *korvelv1.AccountUpdate) error {
@@ -280,7 +271,6 @@ func (c *accountChange) apply(update *korvelv1.AccountUpdate) error {
 	}
 	if update.RevocationCount > c.stored.RevocationCount {
 		c.stored.RevocationCount = update.RevocationCount
-		c.device.refresher.recordProgress()
 		c.revocationCount.Store(update.RevocationCount)
 	}
 	for _, record := range update.Records {
@@ -324,9 +314,6 @@ func (c *accountChange) applyMembership(membership *korvelv1.Membership) {
 	c.changedGroups = append(c.changedGroups, g)
 	if membership.JoinSequence != previous.GetJoinSequence() {
 		c.joinedGroups = append(c.joinedGroups, g)
-	}
-	if previous != nil && membership.RevocationCount > previous.RevocationCount {
-		c.device.refresher.recordProgress()
 	}
 	if c.device.writer != nil {
 		c.changes = append(c.changes, encodeChange(membershipPrefix+g.id.String(), membership))

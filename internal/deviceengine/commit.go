@@ -143,13 +143,8 @@ func (g *group) attemptCommit(ctx context.Context, plan commitPlan, conflict *ko
 	attempt := func(generation generation) error {
 		var prepared *submission
 		err := g.compute(ctx, func(t *transaction) (err error) {
-			// Records can arrive during the wait for a CPU slot, and would make the commit lose.
-			if err := t.applyQueuedRecords(0); err != nil || t.status != statusActive {
-				return errStateChanged
-			}
-			view := g.getView()
-			if view.progress = t.progress; plan.isObsolete != nil && plan.isObsolete(view) {
-				return errStateChanged
+			if err := t.revalidatePlan(plan); err != nil {
+				return err
 			}
 			prepared, err = t.prepareHandshake(plan, conflict, generation)
 			return err
@@ -172,6 +167,19 @@ func (g *group) attemptCommit(ctx context.Context, plan commitPlan, conflict *ko
 		return attemptResult{}, nil
 	}
 	return result, err
+}
+
+// revalidatePlan applies the records that arrived during the wait for a CPU slot, which would make the
+// commit lose. It returns errStateChanged if plan is then impossible or obsolete.
+func (t *transaction) revalidatePlan(plan commitPlan) error {
+	if err := t.applyQueuedRecords(0); err != nil || t.status != statusActive {
+		return errStateChanged
+	}
+	view := t.group.getView()
+	if view.progress = t.progress; plan.isObsolete != nil && plan.isObsolete(view) {
+		return errStateChanged
+	}
+	return nil
 }
 
 // prepareHandshake builds the commit of plan, without a path if generation is zero, or the Update
@@ -304,13 +312,18 @@ func newCommitSubmission(committed *virtualclient.Committed, afterSequence uint6
 	}
 }
 
+func (g *group) observeAttempt(prepared *submission) Observation {
+	attempt := prepared.observation
+	attempt.Kind, attempt.Group, attempt.Sender = ObservedCommitAttempt, g.id, g.device.User()
+	attempt.Refresh = g.getView().isStale(prepared.revocationCount)
+	g.device.observe(attempt)
+	return attempt
+}
+
 // submit sends prepared and queues the records of the reply. It waits for no disk write: an accepted
 // commit takes effect through the log, like any other member's.
 func (g *group) submit(ctx context.Context, prepared *submission) (attemptResult, error) {
-	d, attempt := g.device, prepared.observation
-	attempt.Kind, attempt.Group, attempt.Sender = ObservedCommitAttempt, g.id, d.User()
-	attempt.Refresh = g.getView().isStale(prepared.revocationCount)
-	d.observe(attempt)
+	d, attempt := g.device, g.observeAttempt(prepared)
 	response, err := g.call(ctx, prepared.request)
 	if err != nil {
 		d.consumeIfRefused(prepared.operation, err)

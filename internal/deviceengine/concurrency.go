@@ -41,10 +41,22 @@ func (s *signal) broadcast() {
 	}
 }
 
-// newLatch returns a channel and an idempotent function that closes it.
-func newLatch() (chan struct{}, func()) {
+// newLatch returns a channel and an idempotent function that closes it and then calls handleClose.
+func newLatch(handleClose func()) (chan struct{}, func()) {
 	channel := make(chan struct{})
-	return channel, sync.OnceFunc(func() { close(channel) })
+	return channel, sync.OnceFunc(func() {
+		close(channel)
+		handleClose()
+	})
+}
+
+func isClosed(latch <-chan struct{}) bool {
+	select {
+	case <-latch:
+		return true
+	default:
+		return false
+	}
 }
 
 // runParallel calls work for each index below count, at most limit at once, and cancels the rest at

@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/deviceengine/refresh"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -35,7 +36,8 @@ type connection struct {
 	markTimeKnown    func()
 	maintenanceTimer *time.Timer
 	backgroundWindow requestWindow
-	refreshWindows   refreshWindows
+	// minCallTime is the duration of the fastest call, which is about the round trip.
+	minCallTime atomic.Int64
 
 	// mutex orders addWork before the Wait that follows close.
 	mutex      sync.RWMutex
@@ -83,13 +85,12 @@ func (d *Device) Connect() {
 	if d.connection.Load() != nil || d.Err() != nil {
 		return
 	}
-	c := &connection{
-		backgroundWindow: newRequestWindow(maxBackgroundBytes),
-		refreshWindows:   newRefreshWindows(),
-	}
-	c.headsKnown, c.markHeadsKnown = newLatch()
-	c.accountKnown, c.markAccountKnown = newLatch()
-	c.timeKnown, c.markTimeKnown = newLatch()
+	c := &connection{backgroundWindow: newRequestWindow(maxBackgroundBytes)}
+	reportResumption := func() { d.refresher.reportResumption(c) }
+	c.headsKnown, c.markHeadsKnown = newLatch(reportResumption)
+	c.accountKnown, c.markAccountKnown = newLatch(reportResumption)
+	c.timeKnown, c.markTimeKnown = newLatch(func() {})
+	c.minCallTime.Store(int64(time.Second))
 	c.maintenanceTimer = time.AfterFunc(math.MaxInt64, func() { d.scheduleTask(&d.maintenanceTask, d.runMaintenance) })
 	c.ctx, c.cancel = context.WithCancelCause(d.ctx)
 	c.mutex.Lock()
@@ -118,6 +119,7 @@ func (d *Device) Disconnect() {
 	if c := d.connection.Swap(nil); c != nil {
 		c.close(ErrOffline)
 		c.goroutines.Wait()
+		d.refresher.handleEvent(refresh.Disconnected{})
 	}
 }
 
@@ -173,12 +175,14 @@ func (d *Device) call(ctx context.Context, request *korvelv1.Request) (*korvelv1
 	if err != nil {
 		return nil, err
 	}
+	start := time.Now()
 	response, err := c.session.Call(ctx, request)
 	if err == nil && !d.clock.isSet() {
 		// A response can overtake the handler of the authentication that preceded it.
 		err = waitForChannel(ctx, c.timeKnown)
 	}
 	if err == nil {
+		c.minCallTime.Store(min(c.minCallTime.Load(), int64(time.Since(start))))
 		return response, nil
 	}
 	err = translateError(err)
@@ -231,11 +235,26 @@ func (d *Device) retry(ctx context.Context, step func(context.Context) error) {
 			return
 		}
 		d.config.Logger.Warn("background work failed", "user", d.User(), "failure_count", failureCount+1, "error", err)
-		if failureCount == 0 && errors.Is(err, credential.ErrUnknownIssuer) {
-			// The next Hello lists the rotated issuer key.
-			d.config.Client.Reconnect()
+		if failureCount == 0 {
+			d.reconnectIfIssuerUnknown(err)
 		}
 	}
+}
+
+// reconnectIfIssuerUnknown obtains a new Hello, which lists a rotated issuer key.
+func (d *Device) reconnectIfIssuerUnknown(err error) {
+	if errors.Is(err, credential.ErrUnknownIssuer) {
+		d.config.Client.Reconnect()
+	}
+}
+
+// waitUntilResumed waits until this connection has read the account and the groups' heads.
+func (d *Device) waitUntilResumed(ctx context.Context) error {
+	c, err := d.getConnection()
+	if err != nil {
+		return err
+	}
+	return errors.Join(waitForChannel(ctx, c.accountKnown), waitForChannel(ctx, c.headsKnown), context.Cause(c.ctx))
 }
 
 // runDeferred calls work once it does not compete with a refresh for the link, with bounded

@@ -12,40 +12,27 @@ import (
 	"korvel.example/korvel/virtualclient"
 )
 
-// errLeafReplaced reports that a record which the device has not applied changes the own leaf.
-var errLeafReplaced = errors.New("device: the own leaf has been replaced")
+var (
+	// errLeafReplaced reports that a record which the device has not applied changes the own leaf.
+	errLeafReplaced      = errors.New("device: the own leaf has been replaced")
+	errNoCommitter       = errors.New("device: no member has committed the proposal")
+	errDelegationOverdue = errors.New("device: the delegation has timed out")
+)
 
-// allowsDelegation reports whether the attempt after r may delegate without a replay. view is the group's.
-func (r attemptResult) allowsDelegation(view groupView) bool {
-	if r.needsOwnCommit || len(r.conflict.GetProposals()) > 0 && r.conflict.GroupContext == nil {
-		return false
-	}
-	return r.conflict == nil || r.conflict.GroupContext != nil || r.conflict.Epoch == view.epoch
-}
-
-// attemptDelegation submits a refresh as an Update proposal, for which the service finds a committer.
+// prepareDelegation builds a refresh as an Update proposal, for which the service finds a committer.
 // conflict is the previous attempt's. The proposal's generation stays unconsumed, so the device follows
 // the commit as it would follow a sibling's, whenever it reads the log. See journal/delegation.md.
-func (g *group) attemptDelegation(ctx context.Context, conflict *korvelv1.Conflict) (result attemptResult, err error) {
-	err = g.device.account.useGeneration(ctx, virtualclient.OperationLeafNode, func(generation generation) error {
-		request, epoch := &korvelv1.ProposeUpdateRequest{Delegate: true}, uint64(0)
-		err := g.compute(ctx, func(t *transaction) error {
-			proposed, err := t.signDelegatedUpdate(generation, conflict)
-			if err == nil {
-				request.Proposal, request.AfterSequence, epoch = proposed.Message.Marshal(), t.sequence, proposed.Message.Public.Epoch
-			}
-			return err
-		})
-		if err == nil {
-			result, err = g.submitDelegation(ctx, request, epoch, generation.revocationCount)
-		}
-		return err
-	})
-	if isAnyError(err, errLeafReplaced, errNotActive) {
-		return attemptResult{needsOwnCommit: true}, nil
+func (t *transaction) prepareDelegation(generation generation, conflict *korvelv1.Conflict) (*submission, error) {
+	proposed, err := t.signDelegatedUpdate(generation, conflict)
+	if err != nil {
+		return nil, err
 	}
-	result.needsOwnCommit = result.needsOwnCommit || err != nil
-	return result, err
+	request := &korvelv1.ProposeUpdateRequest{Delegate: true, Proposal: proposed.Message.Marshal(), AfterSequence: t.sequence}
+	return &submission{
+		request:         &korvelv1.Request{Body: &korvelv1.Request_ProposeUpdate{ProposeUpdate: request}},
+		observation:     Observation{Epoch: proposed.Message.Public.Epoch, Commit: request.Proposal},
+		revocationCount: generation.revocationCount,
+	}, nil
 }
 
 func (t *transaction) signDelegatedUpdate(generation generation, conflict *korvelv1.Conflict) (*virtualclient.Proposed, error) {
@@ -71,20 +58,19 @@ func (t *transaction) signDelegatedUpdate(generation generation, conflict *korve
 	return keyring.ProposeUpdateAhead(generation.Generation, t.mls, groupContext)
 }
 
-func (g *group) submitDelegation(
-	ctx context.Context, request *korvelv1.ProposeUpdateRequest, epoch, revocationCount uint64,
-) (attemptResult, error) {
-	d := g.device
-	d.observe(Observation{Kind: ObservedCommitAttempt, Group: g.id, Epoch: epoch, Sender: d.User(), Commit: request.Proposal, Refresh: true})
-	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ProposeUpdate{ProposeUpdate: request}})
+func (g *group) submitDelegation(ctx context.Context, prepared *submission) (attemptResult, error) {
+	epoch := g.observeAttempt(prepared).Epoch
+	response, err := g.call(ctx, prepared.request)
 	if err != nil {
 		return attemptResult{}, err
 	}
 	sequence, conflict := response.GetCommit().GetSequence(), response.GetCommit().GetConflict()
 	g.enqueue(max(sequence, conflict.GetHeadSequence()), conflict.GetRecords(), math.MaxInt)
-	if sequence == 0 {
-		return attemptResult{conflict: conflict, needsOwnCommit: conflict.GetEpoch() <= epoch && !conflict.GetSubmitProposal()}, nil
+	if sequence == 0 && conflict.GetEpoch() <= epoch && !conflict.GetSubmitProposal() {
+		return attemptResult{conflict: conflict}, errNoCommitter
+	} else if sequence == 0 {
+		return attemptResult{conflict: conflict}, nil
 	}
-	g.updateView(func(view *groupView) { view.acceptedCount = max(view.acceptedCount, revocationCount) })
+	g.updateView(func(view *groupView) { view.acceptedCount = max(view.acceptedCount, prepared.revocationCount) })
 	return attemptResult{accepted: Position{Sequence: sequence, Epoch: epoch}}, nil
 }

@@ -13,6 +13,7 @@ import (
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/deviceengine/persist"
+	"korvel.example/korvel/internal/deviceengine/refresh"
 	"korvel.example/korvel/internal/deviceengine/storepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -65,6 +66,7 @@ func newDevice(config Config, stored *storepb.Account) *Device {
 	if config.Store != nil {
 		d.writer = persist.NewWriter(config.Store, d.stop)
 	}
+	d.refresher.initialize(d)
 	d.keyring = virtualclient.NewKeyring(d.mlsConfig)
 	d.account = &account{device: d, stored: stored, pending: map[string]*virtualclient.Transition{}}
 	return d
@@ -120,9 +122,8 @@ func loadDevice(config Config, source store.Store) (*Device, error) {
 }
 
 func (d *Device) markEnrolled() {
-	revocationCount := d.account.stored.RevocationCount
-	d.account.revocationCount.Store(revocationCount)
-	d.refresher.enabledCount.Store(revocationCount)
+	d.account.revocationCount.Store(d.account.stored.RevocationCount)
+	d.refresher.reportAccount(refresh.AccountChanged{OwnCount: d.account.stored.RevocationCount}, nil)
 	d.isEnrolled.Store(true)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/deviceengine/refresh"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -71,7 +72,11 @@ func (a *account) takeGeneration(ctx context.Context, operationType virtualclien
 // estimateRetryCount returns how many generations to keep for the retries of running refreshes, so
 // that none waits a round trip while it holds a group's reservation.
 func (a *account) estimateRetryCount() uint32 {
-	return uint32(a.device.refresher.activeCount.Load() / 4)
+	return a.countRemainingRefreshes() / 4
+}
+
+func (a *account) countRemainingRefreshes() uint32 {
+	return uint32(queryScheduler(&a.device.refresher, (*refresh.Scheduler).CountRemainingAttempts))
 }
 
 func (a *account) reserveForRetries(ctx context.Context) error {
@@ -151,7 +156,7 @@ func (a *account) buildReservation(operationType virtualclient.OperationType, mi
 	}
 	count := minCount + minReservationSize<<min(a.reservationCount, maxReservationDoublings)
 	if operationType == virtualclient.OperationLeafNode && availableCount == 0 {
-		count += uint32(a.device.refresher.activeCount.Load()) + a.estimateRetryCount()
+		count += a.countRemainingRefreshes() + a.estimateRetryCount()
 	}
 	a.reservationCount++
 	return &korvelv1.ReserveGenerationsRequest{EpochId: a.credential.EpochID, OperationType: uint32(operationType), Count: count}

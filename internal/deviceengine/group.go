@@ -92,8 +92,6 @@ type groupView struct {
 	unusableJoin uint64
 	// resyncSequence and acceptedCount describe this device's accepted commits, applied or not.
 	resyncSequence, acceptedCount uint64
-	// dispatchedCount is the revocation count of this device's running refresh, or zero.
-	dispatchedCount uint64
 	// isUnverified is set from loading until the head is read, since the store may be a backup.
 	isUnverified bool
 	// isRepairing is set while this device restores the other members, and hasRepaired from then on.
@@ -157,14 +155,17 @@ func (v groupView) needsRecords() bool {
 
 // isStale implements I2 for the newest leaf that any source has reported.
 func (v groupView) isStale(revocationCount uint64) bool {
-	hasLeaf := v.membership.GetState() == korvelv1.Membership_MEMBER && v.isMember() ||
-		v.status == statusActive && v.membership.GetSequence() <= v.sequence
-	return hasLeaf && max(v.revocationCount, v.acceptedCount, v.membership.GetRevocationCount()) < revocationCount
+	return v.getLeafCount() < revocationCount && v.hasLeaf()
 }
 
-// needsDispatch reports a stale leaf whose refresh this device has not started.
-func (v groupView) needsDispatch(revocationCount uint64) bool {
-	return v.dispatchedCount == 0 && v.isStale(revocationCount)
+func (v groupView) hasLeaf() bool {
+	return v.membership.GetState() == korvelv1.Membership_MEMBER && v.isMember() ||
+		v.status == statusActive && v.membership.GetSequence() <= v.sequence
+}
+
+// getLeafCount returns the revocation count of the user's leaf.
+func (v groupView) getLeafCount() uint64 {
+	return max(v.revocationCount, v.acceptedCount, v.membership.GetRevocationCount())
 }
 
 // getUpkeepTime returns when, in Unix milliseconds, the group needs a background commit.
@@ -194,9 +195,11 @@ type group struct {
 	removalsRepeatedAt atomic.Uint64
 	// submittedLevels has a bit for each priority at which a job for the queue is waiting or running.
 	submittedLevels atomic.Uint32
-	// isOrdered reports that the latest refresh order contains the group. isRefreshing is set during a
+	// isScheduled reports that the refresh scheduler knows the leaf as stale. isRefreshing is set during a
 	// refresh's attempts, which fetch the records that they need.
-	isOrdered, isRefreshing atomic.Bool
+	isScheduled, isRefreshing atomic.Bool
+	// cancelRefresh ends the running attempt. It is guarded by refresher.mutex.
+	cancelRefresh context.CancelCauseFunc
 
 	// stateMutex is held during computation, never during a network call. It precedes mutex.
 	stateMutex sync.Mutex
@@ -294,12 +297,7 @@ func (g *group) schedule() {
 	if d.config.Hooks.DisableRefresh {
 		return
 	}
-	if view.needsDispatch(d.refresher.enabledCount.Load()) {
-		if !g.isOrdered.Load() {
-			d.refresher.isOrderOutdated.Store(true)
-		}
-		d.scheduleRefreshes()
-	}
+	d.refresher.reportGroup(g, view)
 	if dueTime, isNeeded := view.getUpkeepTime(); isNeeded {
 		g.scheduleUpkeep(dueTime)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/deviceengine/refresh"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -50,7 +51,7 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 	if pending := c.pending[formatPendingKey(record.Body)]; pending != nil {
 		err := c.adoptTransition(pending, record)
 		if c.credential.RevocationCount > previousCount {
-			c.ownRemovalCount = c.credential.RevocationCount
+			c.event.OwnCount = c.credential.RevocationCount
 		}
 		return err
 	} else if c.stored.InnerIsLost {
@@ -85,7 +86,7 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 		devices, _ := c.inner.Devices()
 		helpers := slices.DeleteFunc(devices, func(key ed25519.PublicKey) bool { return bytes.Equal(key, record.DeviceKey) })
 		index := slices.IndexFunc(helpers, func(key ed25519.PublicKey) bool { return bytes.Equal(key, id[:]) })
-		c.share = refreshShare{c.credential.RevocationCount, max(index, 0), len(helpers)}
+		c.event.Share = refresh.Share{RevocationCount: c.credential.RevocationCount, Index: max(index, 0), HelperCount: len(helpers)}
 	}
 	return err
 }

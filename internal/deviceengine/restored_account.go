@@ -117,7 +117,7 @@ func (g *group) verifyUnindexedMembership(ctx context.Context) error {
 // verifyEnrolment follows an authentication as an inactive device. That one may have been sent before the
 // enrolment, so only a new one decides.
 func (d *Device) verifyEnrolment(ctx context.Context) {
-	answered, markAnswered := newLatch()
+	answered, markAnswered := newLatch(func() {})
 	session := d.config.Client.OpenSession(d.User(), d.key, transport.Handler{
 		Connected: func(_ *korvelv1.Hello, response *korvelv1.AuthenticateResponse) {
 			if response.GetState() != korvelv1.Device_ACTIVE {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"korvel.example/korvel/internal/deviceengine/refresh"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
@@ -31,15 +32,15 @@ func (d *Device) Revoke(ctx context.Context, id ID) (*korvelv1.RevocationStatus,
 	if id == d.ID() {
 		return d.revokeSelf(ctx)
 	}
-	d.refresher.beginWork()
-	defer d.refresher.endWork()
+	d.refresher.handleEvent(refresh.ReportStarted{})
+	defer d.refresher.handleEvent(refresh.ReportEnded{})
 	err := d.useSignIn(ctx, korvelv1.SignIn_REVOKE, id, func(signIn *korvelv1.SignIn) error {
 		return d.account.submitRevocation(ctx, &korvelv1.RevokeRequest{SignIn: signIn, DeviceKey: id[:]})
 	})
 	if err != nil {
 		return nil, err
 	}
-	d.enableRefresh(d.account.revocationCount.Load())
+	d.refresher.takeResponsibility()
 	if status := d.account.getRevocationStatus(id); status != nil {
 		return status.CloneVT(), nil
 	}

@@ -353,9 +353,6 @@ func (t *transaction) adoptCommit(record *korvelv1.Record, processed virtualclie
 	t.enterEpoch(next, ownLeaf, processed.Operation)
 	t.verifyExternalKey(record.ExternalPub)
 	isRefresh := t.revocationCount > previousCount
-	if isRefresh {
-		d.refresher.recordProgress()
-	}
 	d.observe(Observation{
 		Kind: ObservedCommit, Group: t.group.id, Sequence: record.Sequence, Epoch: record.Epoch, Sender: record.User,
 		Commit: record.Body, EpochAuthenticator: next.EpochAuthenticator(), Refresh: isRefresh, External: processed.Summary.External,

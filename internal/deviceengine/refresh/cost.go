@@ -1,0 +1,143 @@
+package refresh
+
+import "time"
+
+// The constants of the choice between committing and delegating. See journal/refresh-scheduler.md.
+const (
+	// A commit has baseCommitBytes, and ciphertextBytes for each ciphertext of its update path.
+	baseCommitBytes, ciphertextBytes = 800, 82
+	// A commit with up to minDelegatedCiphertexts costs little more than a proposal, and in so small a
+	// group often no other member is online.
+	minDelegatedCiphertexts = 4
+
+	// Each estimate starts from an assumed sample, which observations soon outweigh.
+	assumedBytes             = 64 << 10
+	assumedCPUTime           = 12 * time.Millisecond
+	assumedBytesPerRoundTrip = 192 << 10
+	assumedDelegationCount   = 8
+	// assumedCommitterTime is what a delegation takes beyond the device's own round trip.
+	assumedCommitterTime = 100 * time.Millisecond
+
+	// committerTimePerMember is what a ciphertext costs a slow committer.
+	committerTimePerMember = 150 * time.Microsecond
+	// toleratedFailureCount is by how many failed delegations may outnumber the successful ones.
+	toleratedFailureCount = 8
+)
+
+// sizeClass describes the stale groups with one tree depth.
+type sizeClass struct {
+	groupCount, memberCount uint32
+	// failureBalance is the number of failed delegations minus that of successful ones.
+	failureBalance int32
+}
+
+// costModel holds what the device has observed during the current revocation.
+type costModel struct {
+	roundTrip time.Duration
+	coreCount int
+
+	groupCount int
+	classes    [sizeClassCount]sizeClass
+
+	// The own commits took cpuTime for commitBytes.
+	cpuTime     time.Duration
+	commitBytes int
+	// The send queue was not empty for linkTime, up to queueChangeTime, and sentBytes have left it.
+	linkTime        time.Duration
+	sentBytes       int
+	queuedCount     int
+	queueChangeTime time.Time
+	// delegationCount delegations took delegationTime in total.
+	delegationTime  time.Duration
+	delegationCount int
+}
+
+// recordGroups keeps the sizes of the largest set of leaves that were stale at once.
+func (m *costModel) recordGroups(leaves map[GroupID]*leaf) {
+	if len(leaves) <= m.groupCount {
+		return
+	}
+	m.groupCount, m.classes = len(leaves), [sizeClassCount]sizeClass{}
+	for _, l := range leaves {
+		class := &m.classes[l.getSizeClass()]
+		class.groupCount, class.memberCount = class.groupCount+1, class.memberCount+l.MemberCount
+	}
+}
+
+func (m *costModel) recordPrepared(request RequestPrepared, now time.Time) {
+	if !request.IsDelegated {
+		m.cpuTime, m.commitBytes = m.cpuTime+request.CPUTime, m.commitBytes+request.ByteCount
+	}
+	if m.queuedCount++; m.queuedCount == 1 {
+		m.queueChangeTime = now
+	}
+}
+
+func (m *costModel) recordSent(byteCount int, now time.Time) {
+	m.linkTime += now.Sub(m.queueChangeTime)
+	m.sentBytes, m.queuedCount, m.queueChangeTime = m.sentBytes+byteCount, m.queuedCount-1, now
+}
+
+func (m *costModel) recordDelegation(group *Group, isCommitted bool, elapsed time.Duration) {
+	if class := &m.classes[group.getSizeClass()]; isCommitted {
+		class.failureBalance--
+		m.recordDelegationTime(elapsed)
+	} else {
+		class.failureBalance++
+	}
+}
+
+func (m *costModel) recordDelegationTime(elapsed time.Duration) {
+	m.delegationTime, m.delegationCount = m.delegationTime+elapsed, m.delegationCount+1
+}
+
+// estimateDelegationTime returns the mean time from sending a proposal to hearing of its commit.
+func (m *costModel) estimateDelegationTime() time.Duration {
+	assumedTime := assumedDelegationCount * (m.roundTrip + assumedCommitterTime)
+	return (assumedTime + m.delegationTime) / time.Duration(assumedDelegationCount+m.delegationCount)
+}
+
+// estimateByteRate returns the bytes of commits that the device can compute and upload in a second.
+func (m *costModel) estimateByteRate() float64 {
+	cpuRate := float64(max(m.coreCount, 1)*(assumedBytes+m.commitBytes)) / (assumedCPUTime + m.cpuTime).Seconds()
+	linkRate := float64(assumedBytesPerRoundTrip+m.sentBytes) / max(m.roundTrip+m.linkTime, time.Microsecond).Seconds()
+	return min(cpuRate, linkRate)
+}
+
+// getDelegationTimeout returns the wait after which an own commit in group is likely to be faster.
+func (m *costModel) getDelegationTimeout(group *Group) time.Duration {
+	return 2*m.estimateDelegationTime() + committerTimePerMember*time.Duration(group.MemberCount)
+}
+
+// expectsCommitter is false if most delegations have failed in groups of this size, or in all larger ones.
+func (m *costModel) expectsCommitter(group *Group) bool {
+	classes, failureBalance := m.classes[group.getSizeClass():], int32(0)
+	for _, class := range classes {
+		failureBalance += class.failureBalance
+	}
+	return group.MemberCount > 1 && max(failureBalance, classes[0].failureBalance) < toleratedFailureCount
+}
+
+// computeMaxCiphertexts returns StartAttempt.MaxCiphertexts for group. An own commit costs the service
+// and the other members less than a delegation, so the limit is the highest with which the device's
+// commits take no longer than delegating every group would.
+func (m *costModel) computeMaxCiphertexts(group *Group, isUrgent bool) int {
+	if !m.expectsCommitter(group) {
+		return 0
+	}
+	delegationTime := m.estimateDelegationTime()
+	availableTime, groupCount, classes := delegationTime-m.roundTrip, m.groupCount, m.classes[:]
+	if isUrgent { // It does not queue behind the others.
+		groupCount, classes = 1, []sizeClass{{groupCount: 1, memberCount: group.MemberCount}}
+	}
+	availableTime += delegationTime * time.Duration(groupCount) / time.Duration(windowSizes[windowUpload])
+	// No tree is known before it is loaded, so each counts as blank: one ciphertext for each member.
+	budget := (int(availableTime.Seconds()*m.estimateByteRate()) - groupCount*baseCommitBytes) / ciphertextBytes
+	for _, class := range classes {
+		if class.groupCount > 0 && int(class.memberCount/class.groupCount) > budget/groupCount {
+			return max(budget/groupCount, minDelegatedCiphertexts)
+		}
+		budget, groupCount = budget-int(class.memberCount), groupCount-int(class.groupCount)
+	}
+	return 0
+}

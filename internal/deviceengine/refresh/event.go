@@ -1,0 +1,128 @@
+package refresh
+
+import (
+	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// GroupID identifies a group.
+type GroupID = [korvelv1.GroupIDBytes]byte
+
+// State says how the device can obtain a group's secrets.
+type State uint8
+
+// The states.
+const (
+	// StateActive means that it holds them, though perhaps those of an old epoch.
+	StateActive State = iota
+	// StateInvited means that it has not read its Welcome.
+	StateInvited
+	// StateLost means that it needs a resync.
+	StateLost
+)
+
+// Group is what the device knows about a group without loading its state.
+type Group struct {
+	ID    GroupID
+	State State
+	// HasLeaf is false once the user is removed. LeafCount is the revocation count of the newest known leaf.
+	HasLeaf     bool
+	LeafCount   uint64
+	MemberCount uint32
+	// CreatorTag identifies the user's device that created the group, if one did.
+	CreatorTag uint32
+	Epoch      uint64
+	// The device holds every record up to ReceivedSequence, and knows that HeadSequence exists.
+	ReceivedSequence, HeadSequence uint64
+}
+
+func (g *Group) isStale(revocationCount uint64) bool {
+	return g.HasLeaf && g.LeafCount < revocationCount
+}
+
+// Share is a device's part in a refresh that a sibling has started.
+type Share struct {
+	RevocationCount uint64
+	// Index is the device's among the HelperCount siblings that did not make the inner Remove.
+	Index, HelperCount int
+}
+
+// Event is an input of a Scheduler.
+type Event interface {
+	applyTo(s *Scheduler)
+}
+
+// AccountChanged reports an update of the account.
+type AccountChanged struct {
+	RevocationCount uint64
+	// OwnCount is a revocation count up to which this device refreshes every group, or zero.
+	OwnCount uint64
+	// Share is ignored if it has no helpers.
+	Share Share
+	// AwaitsCredential means that no attempt can succeed until an inner commit has.
+	AwaitsCredential bool
+	// RevokedTags identifies the devices whose revocation is not done.
+	RevokedTags []uint32
+	Groups      []Group
+	// UrgentGroups are those in which another member waits.
+	UrgentGroups []GroupID
+	// CoreCount is the number of requests that the device can compute at once.
+	CoreCount int
+}
+
+// GroupChanged reports the present state of a group.
+type GroupChanged struct{ Group }
+
+// ReportStarted and ReportEnded enclose this device's report of a stolen device.
+type ReportStarted struct{}
+
+// ReportEnded follows each ReportStarted.
+type ReportEnded struct{}
+
+// Resumed reports that a connection has read the account and the groups' heads. It may repeat.
+type Resumed struct{ RoundTrip time.Duration }
+
+// Disconnected ends all attempts.
+type Disconnected struct{}
+
+// RequestPrepared reports that an attempt has computed its commit or proposal, and queues it for the link.
+type RequestPrepared struct {
+	ID          GroupID
+	IsDelegated bool
+	ByteCount   int
+	CPUTime     time.Duration
+}
+
+// RequestSent reports that a request of an attempt has left the send queue.
+type RequestSent struct{ ID GroupID }
+
+// Outcome is the result of an attempt.
+type Outcome uint8
+
+// The outcomes.
+const (
+	// OutcomeChanged means that the attempt, or something else, has changed the group's state.
+	OutcomeChanged Outcome = iota
+	// OutcomeConflict means that the service has answered with AttemptEnded.Conflict.
+	OutcomeConflict
+	// OutcomeNoCommitter means that no member has committed a delegated proposal.
+	OutcomeNoCommitter
+	// OutcomeLeafReplaced means that the backlog changes the own leaf, which rules out a delegation.
+	OutcomeLeafReplaced
+	// OutcomeLargeBacklog means that the backlog exceeds the attempt's FetchLimit.
+	OutcomeLargeBacklog
+	// OutcomeCancelled follows a CancelAttempt.
+	OutcomeCancelled
+	OutcomeError
+)
+
+// AttemptEnded reports an attempt's outcome, and the state of its group afterwards.
+type AttemptEnded struct {
+	Group
+	Outcome  Outcome
+	Conflict *korvelv1.Conflict
+}
+
+// TimerFired follows a SetTimer.
+type TimerFired struct{}

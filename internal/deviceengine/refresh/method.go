@@ -1,0 +1,66 @@
+package refresh
+
+const (
+	// maxCommitFailures is the number of errors after which a refresh stops using the local state.
+	maxCommitFailures = 2
+	// membersPerReplayRecord scales the replay limit with the size of the tree that a resync needs.
+	membersPerReplayRecord = 8
+	// A larger group than maxUncontendedMembers replays even if a resync is smaller, because many of its
+	// users may refresh at once, and each resync takes an epoch of its own.
+	maxUncontendedMembers = 512
+)
+
+// planAttempt chooses the cheapest method, whose cost does not depend on the backlog.
+func (s *Scheduler) planAttempt(l *leaf) StartAttempt {
+	attempt := StartAttempt{ID: l.ID, RevocationCount: l.targetCount, IsUrgent: l.isUrgent, Conflict: l.conflict}
+	if l.outcome == OutcomeError {
+		attempt.FailureCount = l.failureCount
+	}
+	maxCiphertexts := 0
+	if l.allowsDelegation() {
+		maxCiphertexts = s.costs.computeMaxCiphertexts(&l.Group, l.isUrgent)
+	}
+	switch {
+	case l.failureCount >= maxCommitFailures || l.State == StateLost || l.outcome == OutcomeLargeBacklog:
+		attempt.Method = MethodResync
+	case l.State == StateInvited:
+		attempt.Method = MethodJoin
+	case l.allowsDelegation() && (l.conflict != nil || s.Config.AlwaysDelegate),
+		maxCiphertexts > 0 && l.ReceivedSequence < l.HeadSequence:
+		attempt.Method = MethodDelegate
+	default:
+		attempt.MaxCiphertexts = maxCiphertexts
+		s.planReplay(l, &attempt)
+	}
+	return attempt
+}
+
+// allowsDelegation reports whether the device can sign a proposal for the epoch of the last conflict.
+func (l *leaf) allowsDelegation() bool {
+	if l.needsOwnCommit || l.conflict == nil || l.conflict.GroupContext != nil {
+		return !l.needsOwnCommit
+	}
+	return l.conflict.Epoch == l.Epoch && len(l.conflict.Proposals) == 0
+}
+
+// planReplay commits if the backlog takes at most one fetch of few records and bytes, and otherwise
+// resyncs. See journal/replay-or-resync.md.
+func (s *Scheduler) planReplay(l *leaf, attempt *StartAttempt) {
+	attempt.TargetSequence = l.HeadSequence
+	if l.conflict.GetReservedMs() > 0 || l.conflict.GetSubmitProposal() {
+		// While the epoch is held, later records are messages, which are not worth a round trip.
+		attempt.TargetSequence = l.conflict.HeadSequence
+	}
+	maxRecords := s.Config.MaxReplayRecords + uint64(l.MemberCount/membersPerReplayRecord)
+	switch {
+	case l.ReceivedSequence >= attempt.TargetSequence:
+	case l.conflict.GetSubmitProposal() || len(l.conflict.GetProposals()) > 0:
+		// A resync takes an epoch of its own, so where other users wait, a larger fetch is cheaper.
+		attempt.FetchLimit = FetchLimitResponse
+	case l.ReceivedSequence < l.conflict.GetHeadSequence(), attempt.TargetSequence-l.ReceivedSequence > maxRecords:
+		// A conflict lacks records only after a resync, or if they exceed the service's replay limit.
+		attempt.Method = MethodResync
+	case l.MemberCount > maxUncontendedMembers:
+		attempt.FetchLimit = FetchLimitReplay
+	}
+}

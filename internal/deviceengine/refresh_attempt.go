@@ -1,0 +1,207 @@
+package deviceengine
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/deviceengine/refresh"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// resyncOverheadBytes stands for a resync's GroupInfo and extra round trip.
+const resyncOverheadBytes = 1 << 10
+
+var errLargeBacklog = errors.New("device: the backlog exceeds the fetch limit")
+
+// refreshAttempt is one attempt to replace a stale leaf (P3).
+type refreshAttempt struct {
+	refresh.StartAttempt
+	group *group
+}
+
+// withUrgency marks a commit for which another user waits. Without a dequeue callback the transport would
+// treat it as an upload, and send it after every queued refresh.
+func withUrgency(ctx context.Context) context.Context {
+	return transport.WithDequeueCallback(withRetryPriority(ctx), func() {})
+}
+
+// startAttempt runs action in the background. The caller holds the mutex.
+func (r *refresher) startAttempt(action refresh.StartAttempt) {
+	c, g := r.connection, r.device.findGroup(action.ID)
+	ctx, cancel := context.WithCancelCause(withPriority(c.ctx, priorityRefresh))
+	ctx = transport.WithDequeueCallback(ctx, func() { r.handleEvent(refresh.RequestSent{ID: g.id}) })
+	if action.IsUrgent {
+		ctx = withRetryPriority(ctx)
+	}
+	g.cancelRefresh = cancel
+	c.spawn(func() {
+		defer cancel(nil)
+		wasUnloaded := g.isUnloaded()
+		result, err := (&refreshAttempt{action, g}).run(ctx)
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		r.endAttempt(c, g, result.conflict, err)
+		// A state that was loaded only for the refresh is freed at once. followLog repeats a failure.
+		if wasUnloaded && result.accepted.Sequence != 0 {
+			if len(g.getApplicableRecords()) == 0 || g.applyQueue(withPriority(c.ctx, priorityRetry)) == nil {
+				g.tryUnload(true)
+			}
+		}
+		g.schedule()
+	})
+}
+
+func (r *refresher) endAttempt(c *connection, g *group, conflict *korvelv1.Conflict, err error) {
+	g.isRefreshing.Store(false)
+	if c.ctx.Err() != nil {
+		return
+	}
+	outcome := classifyOutcome(conflict, err)
+	if outcome == refresh.OutcomeError {
+		r.device.config.Logger.Warn("refresh failed", "user", r.device.User(), "group", g.id, "error", err)
+	}
+	if errors.Is(err, ErrNotMember) {
+		r.device.account.requestSync()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	g.cancelRefresh = nil
+	r.handleEventLocked(refresh.AttemptEnded{Group: r.describeGroup(g), Outcome: outcome, Conflict: conflict})
+}
+
+func classifyOutcome(conflict *korvelv1.Conflict, err error) refresh.Outcome {
+	switch {
+	case errors.Is(err, errNoCommitter):
+		return refresh.OutcomeNoCommitter
+	case errors.Is(err, errLeafReplaced):
+		return refresh.OutcomeLeafReplaced
+	case errors.Is(err, errLargeBacklog):
+		return refresh.OutcomeLargeBacklog
+	case errors.Is(err, errDelegationOverdue):
+		return refresh.OutcomeCancelled
+	case err != nil && !isAnyError(err, errNotActive, errStateChanged):
+		return refresh.OutcomeError
+	case conflict != nil:
+		return refresh.OutcomeConflict
+	}
+	return refresh.OutcomeChanged
+}
+
+func (a *refreshAttempt) run(ctx context.Context) (result attemptResult, err error) {
+	g := a.group
+	if err := backoff.Sleep(ctx, backoff.ComputeDelay(a.FailureCount, maxRetryDelay)); err != nil {
+		return result, err
+	} else if !g.getView().isStale(a.RevocationCount) {
+		return result, errStateChanged
+	}
+	if a.FailureCount == 0 {
+		defer func() { g.device.reconnectIfIssuerUnknown(err) }()
+	}
+	g.isRefreshing.Store(true)
+	switch a.Method {
+	case refresh.MethodJoin:
+		return result, g.join(ctx)
+	case refresh.MethodResync:
+		return g.attemptResync(ctx)
+	}
+	if err := backoff.Sleep(ctx, computeConflictDelay(a.Conflict, 0)); err != nil {
+		return result, err
+	} else if err := a.replayBacklog(ctx); err != nil {
+		return result, err
+	}
+	err = g.device.account.useGeneration(ctx, virtualclient.OperationLeafNode, func(generation generation) (err error) {
+		result, err = a.submitHandshake(ctx, generation)
+		return err
+	})
+	return result, err
+}
+
+func (a *refreshAttempt) submitHandshake(ctx context.Context, generation generation) (attemptResult, error) {
+	g, event := a.group, refresh.RequestPrepared{ID: a.ID}
+	var prepared *submission
+	err := g.device.config.Shared.limiter.run(ctx, func() error {
+		start := time.Now()
+		defer func() { event.CPUTime = time.Since(start) }()
+		return g.updateActive(func(t *transaction) (err error) {
+			prepared, err = a.prepareHandshake(t, generation)
+			return err
+		})
+	})
+	if err != nil {
+		return attemptResult{}, err
+	}
+	event.IsDelegated, event.ByteCount = prepared.request.GetProposeUpdate().GetDelegate(), prepared.request.SizeVT()
+	g.device.refresher.handleEvent(event)
+	if event.IsDelegated {
+		return g.submitDelegation(ctx, prepared)
+	}
+	return g.submit(ctx, prepared)
+}
+
+func (a *refreshAttempt) prepareHandshake(t *transaction, generation generation) (*submission, error) {
+	plan := commitPlan{isObsolete: func(view groupView) bool { return !view.isStale(a.RevocationCount) }}
+	if a.Method == refresh.MethodDelegate && !plan.isObsolete(a.group.getView()) {
+		return t.prepareDelegation(generation, a.Conflict)
+	} else if err := t.revalidatePlan(plan); err != nil {
+		return nil, err
+	}
+	if a.MaxCiphertexts > 0 && int(t.memberCount) > a.MaxCiphertexts {
+		count, err := t.mls.Tree().CountPathCiphertexts(t.mls.OwnIndex(), a.MaxCiphertexts)
+		if err != nil {
+			return nil, err
+		} else if count > a.MaxCiphertexts {
+			return t.prepareDelegation(generation, a.Conflict)
+		}
+	}
+	return t.prepareHandshake(plan, a.Conflict, generation)
+}
+
+// replayBacklog applies the log up to TargetSequence, with at most one fetch.
+func (a *refreshAttempt) replayBacklog(ctx context.Context) (err error) {
+	g := a.group
+	if queuedSequence := g.getQueuedSequence(); queuedSequence < a.TargetSequence {
+		if err := a.fetchBacklog(ctx, queuedSequence); err != nil {
+			return err
+		} else if g.getQueuedSequence() < a.TargetSequence {
+			return errLargeBacklog
+		}
+	}
+	for err == nil && len(g.getApplicableRecords()) > 0 && g.getView().sequence < a.TargetSequence {
+		err = g.applyQueue(ctx)
+	}
+	return err
+}
+
+// fetchBacklog queues the records after afterSequence, unless they exceed FetchLimit.
+func (a *refreshAttempt) fetchBacklog(ctx context.Context, afterSequence uint64) (err error) {
+	request := &korvelv1.FetchRequest{
+		AfterSequence:  afterSequence,
+		OnlyIfComplete: a.FetchLimit != refresh.FetchLimitResponse, UseReplayLimit: a.FetchLimit == refresh.FetchLimitReplay,
+	}
+	if a.FetchLimit == refresh.FetchLimitResync {
+		if request.MaxBytes, err = a.group.estimateResyncBytes(ctx); err != nil {
+			return err
+		}
+	}
+	response, err := a.group.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+	if err == nil {
+		a.group.enqueue(response.GetFetch().GetHeadSequence(), response.GetFetch().GetRecords(), math.MaxInt)
+	}
+	return err
+}
+
+// estimateResyncBytes returns the cost of a resync as a download size, from the last known tree.
+func (g *group) estimateResyncBytes(ctx context.Context) (byteCount uint32, err error) {
+	err = g.compute(ctx, func(t *transaction) error {
+		pruned, err := t.mls.Tree().MarshalPruned(t.mls.OwnIndex(), t.mls.OwnIndex())
+		byteCount = uint32(len(pruned)) + resyncOverheadBytes
+		return err
+	})
+	return byteCount, err
+}
