@@ -168,6 +168,7 @@ func (c *connector) returnToPreferredNode(conn *connection) *connection {
 	if _, refusal := session.transmit(ctx, successor, session.buildAuthentication(successor)); refusal != nil || !keepSuccessor() {
 		return nil
 	}
+	c.client.endPushes(conn)
 	go conn.closeWhenAnswered()
 	return successor
 }

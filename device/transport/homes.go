@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/backoff"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // A client that a node directs elsewhere moves within this fraction of the rebalance period.
@@ -80,4 +81,14 @@ func (c *connector) followRedirection(conn *connection) (successor *connection, 
 		return nil, c.scheduleRedirection(conn)
 	}
 	return c.returnToPreferredNode(conn), nil
+}
+
+// endPushes keeps the node of a replaced connection from spending its link on pushes that are ignored.
+func (c *Client) endPushes(conn *connection) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for id := range c.sessions {
+		body := &korvelv1.Request_Subscribe{Subscribe: &korvelv1.SubscribeRequest{EndPushes: true}}
+		conn.enqueue(conn.ctx, &korvelv1.Request{SessionId: id, Body: body}, callOptions{hasPriority: true})
+	}
 }

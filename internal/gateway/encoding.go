@@ -30,6 +30,7 @@ var (
 	fieldTimeout         = wirefield.FindNumber(&korvelv1.Request{}, "timeout_ms")
 	fieldSubscribeGroups = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "groups")
 	fieldMaxRecordBytes  = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "max_record_bytes")
+	fieldEndPushes       = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "end_pushes")
 	fieldSummary         = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "summary")
 	fieldIsLinearizable  = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "is_linearizable")
 	fieldDeviceRequest   = wirefield.FindNumber(&servicepb.DeviceRequest{}, "request")

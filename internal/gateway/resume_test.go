@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"korvel.example/korvel/internal/push"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/shardtest"
@@ -81,14 +82,17 @@ func TestDeviceResumesAtAnotherHomeWithoutGroupShards(t *testing.T) {
 		if byteCount := request.SizeVT() + response.SizeVT(); byteCount > 2048 {
 			t.Errorf("the request and its response have %d bytes, expected at most 2048", byteCount)
 		}
+		if callCount.Load() != 0 {
+			t.Errorf("the gateways made %d calls to group shards, expected none", callCount.Load())
+		}
+		expectMetric(t, other, "record_cache_bytes", 0)
+		time.Sleep(push.ReadTimeout)
 		request = buildSubscribeAfter(1, 1000)
 		request.GetSubscribe().Groups[0].GroupId = changed[:]
 		s.expectCode(request, codeSuccess)
 		b.appendRecord(changed, nil, nil, nil)
 		s.expectPushes(3, 2, 3)
-		if callCount.Load() != 0 {
-			t.Errorf("the gateways made %d calls to group shards, expected none", callCount.Load())
-		}
+		expectMetric(t, other, "record_reads_total", 1) // Record 2 came without its body, and record 3 with it.
 	})
 }
 
@@ -164,5 +168,18 @@ func TestPresenceIsUnknownAtANewLeader(t *testing.T) {
 			}
 			s.disconnect()
 		}
+	})
+}
+
+func TestSessionThatEndsItsPushesIsStillServed(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
+		s, request := connectClient(t, g).openSession("kofi", testGroup), buildSubscribe()
+		request.GetSubscribe().EndPushes = true
+		s.expectCode(request, codeSuccess)
+		b.appendRecord(testGroup, nil, nil, nil)
+		s.expectPushes(1)
+		s.expectCode(buildSend(testGroup, 1), codeSuccess)
+		s.expectCode(buildResume(nil, false), korvelv1.Error_UNAVAILABLE)
 	})
 }

@@ -23,6 +23,11 @@ type subscribeCall struct {
 }
 
 func (s *clientSession) subscribe(r request) *korvelv1.Error {
+	if findEncodedField(r.body, fieldEndPushes).varint != 0 {
+		s.subscriber.Close()
+		s.connection.outbox.sendResponse(r.id, nil)
+		return nil
+	}
 	call := &subscribeCall{localCall: localCall{session: s, id: r.id}}
 	if refusal := call.parseRequest(r.body); refusal != nil {
 		return refusal

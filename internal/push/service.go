@@ -43,10 +43,11 @@ type service struct {
 
 // stream is one gateway's subscription during one leadership.
 type stream struct {
-	node          shard.NodeID
-	id            uint64
-	topics        map[Topic]struct{}
-	requestNumber uint64
+	node             shard.NodeID
+	id               uint64
+	topics           map[Topic]struct{}
+	headerOnlyTopics map[Topic]bool
+	requestNumber    uint64
 	// minPosition is that of the latest FollowResponse. A read that starts below it is not held.
 	minPosition uint64
 	expiry      *time.Timer
@@ -60,6 +61,15 @@ type stream struct {
 func (s *stream) isFollowing(topic Topic) bool {
 	_, found := s.topics[topic]
 	return found
+}
+
+func (s *stream) omitBodies(headerOnlyTopics, completeTopics []Topic) {
+	for _, topic := range headerOnlyTopics {
+		s.headerOnlyTopics[topic] = true
+	}
+	for _, topic := range completeTopics {
+		delete(s.headerOnlyTopics, topic)
+	}
 }
 
 // HandleRequest implements shard.Service.
@@ -115,6 +125,8 @@ func (s *service) openStream(leadership context.Context, node shard.NodeID, requ
 	for _, topic := range request.Topics {
 		opened.topics[topic] = struct{}{}
 	}
+	opened.headerOnlyTopics = make(map[Topic]bool, len(request.HeaderOnlyTopics))
+	opened.omitBodies(request.HeaderOnlyTopics, nil)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.findStream(opened.id) == nil {
@@ -174,6 +186,7 @@ func (s *service) readStream(request shard.Request) {
 	}
 	s.answerRead(target, true) // an earlier copy of this request
 	target.reply, target.readPosition, target.scanPosition = request.Reply, input.Position, input.Position
+	target.omitBodies(input.HeaderOnlyTopics, input.CompleteTopics)
 	target.expiry.Reset(streamTimeout)
 	target.readTimer.Reset(ReadTimeout)
 	s.answerRead(target, false)
@@ -200,7 +213,7 @@ func (s *service) answerRead(target *stream, isExpired bool) {
 			break
 		}
 		isFollowed := target.isFollowing(event.topic)
-		if isFollowed && now-event.appendTime <= maxBodyAge {
+		if isFollowed && !target.headerOnlyTopics[event.topic] && now-event.appendTime <= maxBodyAge {
 			events = wirefield.AppendMessage(events, fieldEvents, event.header, event.body)
 		} else if isFollowed || event.isBroadcast {
 			events = wirefield.AppendMessage(events, fieldEvents, event.header, nil)

@@ -30,9 +30,11 @@ type OpenStreamRequest struct {
 	// The latest ReadStreamResponse.cursor of an earlier stream, or zero.
 	Cursor uint64 `protobuf:"fixed64,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The topics that the gateway follows.
-	Topics        []uint32 `protobuf:"fixed32,3,rep,packed,name=topics,proto3" json:"topics,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Topics []uint32 `protobuf:"fixed32,3,rep,packed,name=topics,proto3" json:"topics,omitempty"`
+	// Those whose events it needs without their bodies.
+	HeaderOnlyTopics []uint32 `protobuf:"fixed32,4,rep,packed,name=header_only_topics,json=headerOnlyTopics,proto3" json:"header_only_topics,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OpenStreamRequest) Reset() {
@@ -82,6 +84,13 @@ func (x *OpenStreamRequest) GetCursor() uint64 {
 func (x *OpenStreamRequest) GetTopics() []uint32 {
 	if x != nil {
 		return x.Topics
+	}
+	return nil
+}
+
+func (x *OpenStreamRequest) GetHeaderOnlyTopics() []uint32 {
+	if x != nil {
+		return x.HeaderOnlyTopics
 	}
 	return nil
 }
@@ -149,11 +158,14 @@ func (x *OpenStreamResponse) GetIsResumed() bool {
 
 // ReadStreamRequest is answered when an event of a followed topic exists, or after a timeout.
 type ReadStreamRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StreamId      uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
-	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StreamId uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The topics that enter and leave OpenStreamRequest.header_only_topics.
+	HeaderOnlyTopics []uint32 `protobuf:"fixed32,3,rep,packed,name=header_only_topics,json=headerOnlyTopics,proto3" json:"header_only_topics,omitempty"`
+	CompleteTopics   []uint32 `protobuf:"fixed32,4,rep,packed,name=complete_topics,json=completeTopics,proto3" json:"complete_topics,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadStreamRequest) Reset() {
@@ -198,6 +210,20 @@ func (x *ReadStreamRequest) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *ReadStreamRequest) GetHeaderOnlyTopics() []uint32 {
+	if x != nil {
+		return x.HeaderOnlyTopics
+	}
+	return nil
+}
+
+func (x *ReadStreamRequest) GetCompleteTopics() []uint32 {
+	if x != nil {
+		return x.CompleteTopics
+	}
+	return nil
 }
 
 type ReadStreamResponse struct {
@@ -866,19 +892,22 @@ var File_internal_servicepb_stream_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/servicepb/stream.proto\x12\x0ekorvel.service\x1a internal/servicepb/service.proto\x1a\x1bproto/korvel/v1/group.proto\"`\n" +
+	"\x1finternal/servicepb/stream.proto\x12\x0ekorvel.service\x1a internal/servicepb/service.proto\x1a\x1bproto/korvel/v1/group.proto\"\x8e\x01\n" +
 	"\x11OpenStreamRequest\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x06R\x06cursor\x12\x16\n" +
-	"\x06topics\x18\x03 \x03(\aR\x06topics\"g\n" +
+	"\x06topics\x18\x03 \x03(\aR\x06topics\x12,\n" +
+	"\x12header_only_topics\x18\x04 \x03(\aR\x10headerOnlyTopics\"g\n" +
 	"\x12OpenStreamResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x06R\x06cursor\x12\x1d\n" +
 	"\n" +
-	"is_resumed\x18\x03 \x01(\bR\tisResumed\"L\n" +
+	"is_resumed\x18\x03 \x01(\bR\tisResumed\"\xa3\x01\n" +
 	"\x11ReadStreamRequest\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"}\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12,\n" +
+	"\x12header_only_topics\x18\x03 \x03(\aR\x10headerOnlyTopics\x12'\n" +
+	"\x0fcomplete_topics\x18\x04 \x03(\aR\x0ecompleteTopics\"}\n" +
 	"\x12ReadStreamResponse\x12\x1b\n" +
 	"\tis_closed\x18\x01 \x01(\bR\bisClosed\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +

@@ -33,6 +33,11 @@ func (m *OpenStreamRequest) CloneVT() *OpenStreamRequest {
 		copy(tmpContainer, rhs)
 		r.Topics = tmpContainer
 	}
+	if rhs := m.HeaderOnlyTopics; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HeaderOnlyTopics = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -70,6 +75,16 @@ func (m *ReadStreamRequest) CloneVT() *ReadStreamRequest {
 	r := new(ReadStreamRequest)
 	r.StreamId = m.StreamId
 	r.Position = m.Position
+	if rhs := m.HeaderOnlyTopics; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HeaderOnlyTopics = tmpContainer
+	}
+	if rhs := m.CompleteTopics; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CompleteTopics = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -419,6 +434,15 @@ func (m *OpenStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HeaderOnlyTopics) > 0 {
+		for iNdEx := len(m.HeaderOnlyTopics) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.HeaderOnlyTopics[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeaderOnlyTopics)*4))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.Topics) > 0 {
 		for iNdEx := len(m.Topics) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
@@ -525,6 +549,24 @@ func (m *ReadStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CompleteTopics) > 0 {
+		for iNdEx := len(m.CompleteTopics) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.CompleteTopics[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CompleteTopics)*4))
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.HeaderOnlyTopics) > 0 {
+		for iNdEx := len(m.HeaderOnlyTopics) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.HeaderOnlyTopics[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeaderOnlyTopics)*4))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.Position != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
@@ -1187,6 +1229,9 @@ func (m *OpenStreamRequest) SizeVT() (n int) {
 	if len(m.Topics) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Topics)*4)) + len(m.Topics)*4
 	}
+	if len(m.HeaderOnlyTopics) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.HeaderOnlyTopics)*4)) + len(m.HeaderOnlyTopics)*4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1221,6 +1266,12 @@ func (m *ReadStreamRequest) SizeVT() (n int) {
 	}
 	if m.Position != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Position))
+	}
+	if len(m.HeaderOnlyTopics) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.HeaderOnlyTopics)*4)) + len(m.HeaderOnlyTopics)*4
+	}
+	if len(m.CompleteTopics) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.CompleteTopics)*4)) + len(m.CompleteTopics)*4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1593,6 +1644,58 @@ func (m *OpenStreamRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Topics", wireType)
 			}
+		case 4:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.HeaderOnlyTopics = append(m.HeaderOnlyTopics, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.HeaderOnlyTopics) == 0 {
+					m.HeaderOnlyTopics = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.HeaderOnlyTopics = append(m.HeaderOnlyTopics, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeaderOnlyTopics", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1781,6 +1884,110 @@ func (m *ReadStreamRequest) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 3:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.HeaderOnlyTopics = append(m.HeaderOnlyTopics, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.HeaderOnlyTopics) == 0 {
+					m.HeaderOnlyTopics = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.HeaderOnlyTopics = append(m.HeaderOnlyTopics, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeaderOnlyTopics", wireType)
+			}
+		case 4:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.CompleteTopics = append(m.CompleteTopics, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.CompleteTopics) == 0 {
+					m.CompleteTopics = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.CompleteTopics = append(m.CompleteTopics, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteTopics", wireType)
 			}
 		default:
 			iNdEx = preIndex

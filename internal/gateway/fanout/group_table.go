@@ -73,6 +73,7 @@ func (h *Hub) finishQuery(q *query) {
 func (h *Hub) deleteGroupIfUnused(g *group) {
 	if g.members.count == 0 && g.queryCount == 0 {
 		h.groupTables[g.tableIndex].removeTopic(g.id[:])
+		h.updateRecordDemand(g)
 		h.lazy.forgetGroup(g)
 		h.index.deleteGroup(g)
 	}
@@ -164,7 +165,7 @@ func (t *groupTable) applyHead(q *query, head servicepb.GroupHead, now time.Dura
 	default:
 		g.head = max(g.head, head.HeadSequence)
 		wasMember := h.index.findMember(g, q.user) != nil
-		firstSequence := h.index.addMember(g, q.user, cmp.Or(head.FirstSequence, head.HeadSequence)).firstSequence
+		firstSequence := h.addMember(g, q.user, cmp.Or(head.FirstSequence, head.HeadSequence)).firstSequence
 		if q.subscriber == nil && (wasMember || q.resetCount != t.resetCount) {
 			firstSequence = servicepb.UnlimitedSequence // Later records may have been pushed.
 		}

@@ -32,6 +32,8 @@ type group struct {
 	tableIndex     uint32
 	// isHeld reports an entry in lazyCommits.held.
 	isHeld bool
+	// isHeaderOnly reports that no member is online.
+	isHeaderOnly bool
 }
 
 // member is a followed user of one group.
@@ -52,6 +54,9 @@ type user struct {
 	subscribers []*Subscriber
 	// sessionCount also includes those whose first request is not answered.
 	sessionCount int
+	// isOnline lasts from a subscription until some time after offlineTime.
+	isOnline    bool
+	offlineTime time.Duration
 	// expiry is when the user is evicted, if there is no session then.
 	expiry    time.Duration
 	isEvicted bool

@@ -30,7 +30,7 @@ func (t *groupTable) applyEvent(event *servicepb.StreamEvent, now time.Duration)
 		if u == nil {
 			continue
 		} else if isFollowed {
-			h.index.addMember(g, u, first)
+			h.addMember(g, u, first)
 		} else {
 			h.addQuery(id, query{user: u, hasCursor: true, cursor: first})
 		}

@@ -20,6 +20,8 @@ const (
 	maxBatchSize = 4096
 	// A batch of queries costs the leader a round of heartbeats, so batches start queryInterval apart.
 	queryInterval = 10 * time.Millisecond
+	// After a larger response the stream may be behind, so the next read starts at once.
+	maxPacedReadBytes = 128 << 10
 	// RetryDelay is the time after which a failed call, or a push under an expired lease, is repeated.
 	RetryDelay = 50 * time.Millisecond
 )
@@ -55,6 +57,7 @@ type stream struct {
 	// topicCounts holds the number of groups or users of each followed topic.
 	topicCounts      map[push.Topic]int32
 	unfollowedTopics []push.Topic
+	headerOnly       headerOnlyTopics
 	isQuerying       bool
 	streamID         uint64 // 0 while the stream is closed
 	position, cursor uint64
@@ -63,6 +66,7 @@ type stream struct {
 func (s *stream) start(h *Hub, id shard.ID, class traffic.Class, mutex *sync.Mutex, table topicTable) {
 	s.hub, s.ctx, s.id, s.table = h, traffic.WithClass(h.ctx, class), id, table
 	s.mutex, s.readerWake.L, s.querierWake.L, s.topicCounts = mutex, mutex, mutex, map[push.Topic]int32{}
+	s.headerOnly.topics = map[push.Topic]struct{}{}
 	context.AfterFunc(s.ctx, func() {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -113,9 +117,7 @@ func (s *stream) runReader() {
 		default:
 			s.handleError(s.readEvents(ctx))
 		}
-		if s.isQuerying || s.hasChanges() {
-			s.querierWake.Signal()
-		}
+		s.wakeQuerier()
 	}
 }
 
@@ -134,7 +136,8 @@ func (s *stream) openStream() (err error) {
 	if s.id.Kind() == shard.KindGroup { // Only the leader of an account shard has events.
 		request.Cursor = s.cursor
 	}
-	s.unfollowedTopics = nil
+	request.HeaderOnlyTopics = slices.Collect(maps.Keys(s.headerOnly.topics))
+	s.unfollowedTopics, s.headerOnly.changed = nil, nil
 	var response *servicepb.OpenStreamResponse
 	s.runUnlocked(func() { response, err = servicepb.OpenStream.Call(s.ctx, s.hub.config.Router, s.id, request) })
 	if err != nil {
@@ -149,6 +152,7 @@ func (s *stream) openStream() (err error) {
 
 func (s *stream) readEvents(ctx context.Context) (err error) {
 	request := &servicepb.ReadStreamRequest{StreamId: s.streamID, Position: s.position}
+	s.headerOnly.moveChanges(request)
 	var response servicepb.ReadStreamResponse
 	var events []servicepb.StreamEvent
 	s.runUnlocked(func() { events, err = s.fetchEvents(ctx, request, &response) })
@@ -164,7 +168,24 @@ func (s *stream) readEvents(ctx context.Context) (err error) {
 	if response.Cursor != 0 {
 		s.cursor = response.Cursor
 	}
+	if s.hub.batching.delay.Load() > 0 && response.SizeVT() < maxPacedReadBytes {
+		s.waitForReadTime()
+	}
 	return nil
+}
+
+// waitForReadTime makes a loaded gateway read all streams together, once between two flushes. Its pushes
+// wait for the flush anyway.
+func (s *stream) waitForReadTime() {
+	s.wakeQuerier()
+	delay := FlushInterval - (s.hub.config.ReadClock()+FlushInterval/2)%FlushInterval
+	s.runUnlocked(func() { time.Sleep(delay) })
+}
+
+func (s *stream) wakeQuerier() {
+	if s.isQuerying || s.hasChanges() {
+		s.querierWake.Signal()
+	}
 }
 
 func (s *stream) fetchEvents(ctx context.Context, request *servicepb.ReadStreamRequest, response *servicepb.ReadStreamResponse) ([]servicepb.StreamEvent, error) {

@@ -61,7 +61,9 @@ func (q *Queue) NewSubscriber(identity Identity) *Subscriber {
 // Close ends the subscriptions of s.
 func (s *Subscriber) Close() {
 	h := s.queue.hub
-	s.isClosed.Store(true)
+	if s.isClosed.Swap(true) {
+		return
+	}
 	s.queue.subscriberCount.Add(-1)
 	h.getAccountTable(s.User).removeSubscriber(s)
 	h.mutex.Lock()
@@ -72,7 +74,7 @@ func (s *Subscriber) Close() {
 		if !s.isRedirected.Load() {
 			u.expiry = max(u.expiry, h.config.ReadClock()+visitorRetention)
 		}
-		s.user = nil
+		s.user, u.offlineTime = nil, h.config.ReadClock()+onlineGracePeriod
 	}
 }
 
@@ -102,7 +104,8 @@ func (s *Subscriber) withUser(use func(*Hub, *user)) {
 	use(h, s.user)
 }
 
-func (u *user) addSubscriber(s *Subscriber) {
+func (h *Hub) addSubscriber(u *user, s *Subscriber) {
+	h.setOnline(u, true)
 	if !slices.Contains(u.subscribers, s) {
 		u.subscribers = append(u.subscribers, s)
 	}
@@ -115,7 +118,7 @@ func (s *Subscriber) SubscribeByCursors(cursors []Cursor, maxRecordBytes uint32,
 	c.recordBytes.Store(int64(maxRecordBytes))
 	defer c.finishStep()
 	s.withUser(func(h *Hub, u *user) {
-		u.addSubscriber(s)
+		h.addSubscriber(u, s)
 		now := h.config.ReadClock()
 		for _, cursor := range cursors {
 			q := query{group: h.index.findGroup(cursor.ID), user: u, hasCursor: true, cursor: cursor.Sequence, subscriber: s, call: c}
@@ -134,7 +137,7 @@ func (s *Subscriber) SubscribeByCursors(cursors []Cursor, maxRecordBytes uint32,
 }
 
 // SubscribeBySummary compares summary, which must have a bucket, with the heads of the user's groups, and
-// pushes later records. It calls finish in another goroutine. Only a linearizable comparison can fail.
+// pushes later records. It calls finish in another goroutine.
 func (s *Subscriber) SubscribeBySummary(summary *korvelv1.GroupSummary, isLinearizable bool, finish func(*korvelv1.SubscribeResponse, error)) {
 	// isCurrent, unless it is nil, marks the shards whose barriers the comparison waited for.
 	var isCurrent []bool
@@ -143,9 +146,12 @@ func (s *Subscriber) SubscribeBySummary(summary *korvelv1.GroupSummary, isLinear
 		s.addQueries(-1)
 		var response *korvelv1.SubscribeResponse
 		s.withUser(func(h *Hub, u *user) {
-			u.addSubscriber(s)
+			h.addSubscriber(u, s)
 			s.hasSummary, response = true, h.compareSummary(u, summary, isCurrent)
 		})
+		if response == nil {
+			err = korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "the session's pushes have ended")
+		}
 		finish(response, err)
 	})
 	load := comparison

@@ -151,16 +151,18 @@ func (h *Hub) finishLoad(u *user, result loadState) {
 	u.loadState, u.loadWaiters = result, nil
 }
 
-// evictUsers removes the users without a session that have expired or exceed Config.MaxMemberships.
+// evictUsers removes the users without a session that have expired or exceed Config.MaxMemberships,
+// and marks the others as offline.
 func (h *Hub) evictUsers(now time.Duration) {
 	// The margin lets RetainUser replace the oldest users.
 	isEvictable := func(u *user) bool {
 		return u.sessionCount == 0 && (u.expiry <= now || h.index.membershipCount > h.config.MaxMemberships/16*15)
 	}
+	hasLeft := func(u *user) bool { return u.isOnline && u.sessionCount == 0 && u.offlineTime <= now }
 	var candidates []*user
 	h.mutex.Lock()
 	for _, u := range h.index.usersByName {
-		if isEvictable(u) {
+		if isEvictable(u) || hasLeft(u) {
 			candidates = append(candidates, u)
 		}
 	}
@@ -170,12 +172,15 @@ func (h *Hub) evictUsers(now time.Duration) {
 		h.mutex.Lock()
 		if isEvictable(u) {
 			h.evictUser(u)
+		} else if hasLeft(u) {
+			h.setOnline(u, false)
 		}
 		h.mutex.Unlock()
 	}
 }
 
 func (h *Hub) evictUser(u *user) {
+	h.setOnline(u, false)
 	for len(u.groupSlots) > 0 {
 		g := h.index.groups.getElement(u.groupSlots[len(u.groupSlots)-1])
 		h.index.removeMember(g, u)

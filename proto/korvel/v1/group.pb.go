@@ -551,8 +551,10 @@ type SubscribeRequest struct {
 	// With summary: the heads include every record that was acknowledged before this request.
 	// Otherwise they may lag, even behind the device's own cursors.
 	IsLinearizable bool `protobuf:"varint,4,opt,name=is_linearizable,json=isLinearizable,proto3" json:"is_linearizable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Instead of all other fields: end the session's pushes until it authenticates again.
+	EndPushes     bool `protobuf:"varint,5,opt,name=end_pushes,json=endPushes,proto3" json:"end_pushes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -609,6 +611,13 @@ func (x *SubscribeRequest) GetSummary() *GroupSummary {
 func (x *SubscribeRequest) GetIsLinearizable() bool {
 	if x != nil {
 		return x.IsLinearizable
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetEndPushes() bool {
+	if x != nil {
+		return x.EndPushes
 	}
 	return false
 }
@@ -2392,12 +2401,14 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"<\n" +
 	"\fGroupSummary\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x06R\x04seed\x12\x18\n" +
-	"\abuckets\x18\x02 \x03(\x06R\abuckets\"\xc8\x01\n" +
+	"\abuckets\x18\x02 \x03(\x06R\abuckets\"\xe7\x01\n" +
 	"\x10SubscribeRequest\x12.\n" +
 	"\x06groups\x18\x01 \x03(\v2\x16.korvel.v1.GroupCursorR\x06groups\x12(\n" +
 	"\x10max_record_bytes\x18\x02 \x01(\rR\x0emaxRecordBytes\x121\n" +
 	"\asummary\x18\x03 \x01(\v2\x17.korvel.v1.GroupSummaryR\asummary\x12'\n" +
-	"\x0fis_linearizable\x18\x04 \x01(\bR\x0eisLinearizable\"j\n" +
+	"\x0fis_linearizable\x18\x04 \x01(\bR\x0eisLinearizable\x12\x1d\n" +
+	"\n" +
+	"end_pushes\x18\x05 \x01(\bR\tendPushes\"j\n" +
 	"\x11SubscribeResponse\x12'\n" +
 	"\x0fchanged_buckets\x18\x01 \x03(\rR\x0echangedBuckets\x12,\n" +
 	"\x05heads\x18\x02 \x03(\v2\x16.korvel.v1.GroupCursorR\x05heads\"G\n" +

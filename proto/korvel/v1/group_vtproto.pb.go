@@ -189,6 +189,7 @@ func (m *SubscribeRequest) CloneVT() *SubscribeRequest {
 	r.MaxRecordBytes = m.MaxRecordBytes
 	r.Summary = m.Summary.CloneVT()
 	r.IsLinearizable = m.IsLinearizable
+	r.EndPushes = m.EndPushes
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupCursor, len(rhs))
 		for k, v := range rhs {
@@ -1257,6 +1258,16 @@ func (m *SubscribeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndPushes {
+		i--
+		if m.EndPushes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsLinearizable {
 		i--
@@ -2996,6 +3007,9 @@ func (m *SubscribeRequest) SizeVT() (n int) {
 	if m.IsLinearizable {
 		n += 2
 	}
+	if m.EndPushes {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4647,6 +4661,26 @@ func (m *SubscribeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLinearizable = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndPushes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndPushes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
