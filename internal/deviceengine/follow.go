@@ -129,7 +129,17 @@ func (g *group) fetchRecords(ctx context.Context, maxBytes uint32) error {
 }
 
 // fetchKnownRecords is fetchRecords for a caller that needs no current head, so the gateway may answer.
+// Concurrent callers share one response. It may return without a request, so the caller checks the view again.
 func (g *group) fetchKnownRecords(ctx context.Context, maxBytes uint32) error {
+	if !g.isRefreshing.Load() { // A refresh waits for no other work.
+		if err := g.fetchMutex.lock(ctx); err != nil {
+			return err
+		}
+		defer g.fetchMutex.unlock()
+	}
+	if len(g.getApplicableRecords()) > 0 || !g.getView().needsRecords() {
+		return nil
+	}
 	return g.sendFetch(ctx, &korvelv1.FetchRequest{MaxBytes: maxBytes, AllowCached: true})
 }
 

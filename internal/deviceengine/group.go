@@ -201,6 +201,9 @@ type group struct {
 	// cancelRefresh ends the running attempt. It is guarded by refresher.mutex.
 	cancelRefresh context.CancelCauseFunc
 
+	// fetchMutex serialises fetchKnownRecords.
+	fetchMutex contextMutex
+
 	// stateMutex is held during computation, never during a network call. It precedes mutex.
 	stateMutex sync.Mutex
 	state      groupState

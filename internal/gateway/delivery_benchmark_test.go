@@ -208,7 +208,7 @@ func measureDelivery(b *testing.B, transport string) {
 // retainAllUsers makes g a home of every user.
 func retainAllUsers(b *testing.B, g *Gateway) {
 	for device := range *deviceCount {
-		g.hub.RetainUser(fmt.Sprint(device))
+		g.hub.RetainUser(fmt.Sprint(device), time.Hour)
 	}
 	for readMetric(b, g, "memberships") < *deviceCount**benchmarkGroupCount {
 		time.Sleep(100 * time.Millisecond)

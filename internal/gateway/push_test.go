@@ -313,7 +313,7 @@ func TestDisconnectReleasesAllState(t *testing.T) {
 		if b.publisher.IsOnline(servicepb.LocateAccount(testLayout, "kofi"), "kofi") {
 			t.Error("IsOnline is true for a user without a session")
 		}
-		time.Sleep(2 * time.Minute)
+		time.Sleep(2 * time.Minute) // The session ended before the gateway could become a home.
 		expectMetric(t, g, "memberships", 0)
 		b.SetInterceptor(func(id shard.ID, method shard.Method, _ []byte) shardtest.Fault {
 			t.Errorf("the idle gateway called method %d of shard %s", method, id)

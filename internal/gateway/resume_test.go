@@ -183,3 +183,22 @@ func TestSessionThatEndsItsPushesIsStillServed(t *testing.T) {
 		s.expectCode(buildResume(nil, false), korvelv1.Error_UNAVAILABLE)
 	})
 }
+
+func TestAllGatewaysOfASmallClusterFollowUndirectedSessions(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		const groupCount = 20
+		var others []*Gateway
+		for offset := range shard.NodeID(5) {
+			others = append(others, b.startGatewayOnNode(t, gatewayNode+1+offset, Config{}))
+			connectClient(t, others[offset]).openSession("ama")
+		}
+		s := connectClient(t, g).openSession("kofi", b.createGroups(groupCount, "kofi")...)
+		for _, expected := range []int{groupCount, 0} {
+			time.Sleep(4 * time.Minute)
+			for _, other := range others {
+				expectMetric(t, other, "memberships", expected)
+			}
+			s.disconnect()
+		}
+	})
+}

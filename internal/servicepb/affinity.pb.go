@@ -279,6 +279,61 @@ func (x *GatewayReport) GetPlan() *AffinityPlan {
 	return nil
 }
 
+// RetentionHint names users whose groups a gateway should follow.
+type RetentionHint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The gateway is a home of these.
+	HomeUsers []string `protobuf:"bytes,1,rep,name=home_users,json=homeUsers,proto3" json:"home_users,omitempty"`
+	// These have a session that may fail over to any gateway.
+	UndirectedUsers []string `protobuf:"bytes,2,rep,name=undirected_users,json=undirectedUsers,proto3" json:"undirected_users,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RetentionHint) Reset() {
+	*x = RetentionHint{}
+	mi := &file_internal_servicepb_affinity_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionHint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionHint) ProtoMessage() {}
+
+func (x *RetentionHint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_affinity_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionHint.ProtoReflect.Descriptor instead.
+func (*RetentionHint) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_affinity_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RetentionHint) GetHomeUsers() []string {
+	if x != nil {
+		return x.HomeUsers
+	}
+	return nil
+}
+
+func (x *RetentionHint) GetUndirectedUsers() []string {
+	if x != nil {
+		return x.UndirectedUsers
+	}
+	return nil
+}
+
 var File_internal_servicepb_affinity_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_affinity_proto_rawDesc = "" +
@@ -300,7 +355,11 @@ const file_internal_servicepb_affinity_proto_rawDesc = "" +
 	"\agateway\x18\x01 \x01(\v2\x1d.korvel.service.GatewayRecordR\agateway\x12H\n" +
 	"\rorganizations\x18\x02 \x03(\v2\".korvel.service.OrganizationWeightR\rorganizations\x12!\n" +
 	"\fplan_version\x18\x03 \x01(\x06R\vplanVersion\x120\n" +
-	"\x04plan\x18\x04 \x01(\v2\x1c.korvel.service.AffinityPlanR\x04planB*Z(korvel.example/korvel/internal/servicepbb\x06proto3"
+	"\x04plan\x18\x04 \x01(\v2\x1c.korvel.service.AffinityPlanR\x04plan\"Y\n" +
+	"\rRetentionHint\x12\x1d\n" +
+	"\n" +
+	"home_users\x18\x01 \x03(\tR\thomeUsers\x12)\n" +
+	"\x10undirected_users\x18\x02 \x03(\tR\x0fundirectedUsersB*Z(korvel.example/korvel/internal/servicepbb\x06proto3"
 
 var (
 	file_internal_servicepb_affinity_proto_rawDescOnce sync.Once
@@ -314,12 +373,13 @@ func file_internal_servicepb_affinity_proto_rawDescGZIP() []byte {
 	return file_internal_servicepb_affinity_proto_rawDescData
 }
 
-var file_internal_servicepb_affinity_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_servicepb_affinity_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_servicepb_affinity_proto_goTypes = []any{
 	(*GatewayRecord)(nil),      // 0: korvel.service.GatewayRecord
 	(*OrganizationWeight)(nil), // 1: korvel.service.OrganizationWeight
 	(*AffinityPlan)(nil),       // 2: korvel.service.AffinityPlan
 	(*GatewayReport)(nil),      // 3: korvel.service.GatewayReport
+	(*RetentionHint)(nil),      // 4: korvel.service.RetentionHint
 }
 var file_internal_servicepb_affinity_proto_depIdxs = []int32{
 	0, // 0: korvel.service.AffinityPlan.gateways:type_name -> korvel.service.GatewayRecord
@@ -345,7 +405,7 @@ func file_internal_servicepb_affinity_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_servicepb_affinity_proto_rawDesc), len(file_internal_servicepb_affinity_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

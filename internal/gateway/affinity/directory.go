@@ -19,6 +19,11 @@ const (
 	// hintInterval is the time for which the users that a home should follow are collected.
 	hintInterval    = 250 * time.Millisecond
 	maxUsersPerHint = 1024
+	homeRetention   = 14 * 24 * time.Hour
+	// Up to maxReplicatedSessions in the cluster, every gateway follows the users of undirected sessions. That
+	// takes about 8 KB for each session. Their hints are repeated twice within undirectedRetention.
+	maxReplicatedSessions = 64_000
+	undirectedRetention   = 3 * time.Minute
 )
 
 var (
@@ -42,7 +47,7 @@ type Config struct {
 	// Sessions yields the gateway's sessions.
 	Sessions iter.Seq[Session]
 	// RetainUser makes this gateway follow the groups of a user.
-	RetainUser func(user string)
+	RetainUser func(user string, duration time.Duration)
 }
 
 // Directory is a gateway's copy of the plan. It is safe for concurrent use.
@@ -52,13 +57,13 @@ type Directory struct {
 
 	mutex sync.Mutex
 	plan  *plan
-	// hints holds, for each home, the users that it has yet to be told of.
-	hints map[shard.NodeID][]string
+	// hints holds, for each gateway, the users that it has yet to be told of.
+	hints map[shard.NodeID]*servicepb.RetentionHint
 }
 
 // NewDirectory returns a Directory with an empty plan.
 func NewDirectory(config Config) *Directory {
-	d := &Directory{config: config, plan: newPlan(&servicepb.AffinityPlan{}), hints: map[shard.NodeID][]string{}}
+	d := &Directory{config: config, plan: newPlan(&servicepb.AffinityPlan{}), hints: map[shard.NodeID]*servicepb.RetentionHint{}}
 	d.record = &servicepb.GatewayRecord{
 		NodeId: uint64(config.Router.NodeID()), Zone: config.Zone, Address: config.ClientAddress, RunId: rand.Uint64(),
 	}
@@ -69,10 +74,13 @@ func NewDirectory(config Config) *Directory {
 }
 
 func (d *Directory) retainUsers(_ context.Context, payload []byte) ([]byte, error) {
-	var hint servicepb.UserList
+	var hint servicepb.RetentionHint
 	err := hint.UnmarshalVT(payload)
-	for _, user := range hint.Users {
-		d.config.RetainUser(user)
+	for _, user := range hint.HomeUsers {
+		d.config.RetainUser(user, homeRetention)
+	}
+	for _, user := range hint.UndirectedUsers {
+		d.config.RetainUser(user, undirectedRetention)
 	}
 	return nil, err
 }
@@ -84,17 +92,32 @@ func (d *Directory) AssignHomes(session Session) (addresses []string, isElsewher
 	defer d.mutex.Unlock()
 	// A client that ignores the addresses is unlikely to reach a home, unless every gateway is one.
 	if !session.AcceptsHomes && len(d.plan.Gateways) > tierCount {
+		if d.plan.sessionCount <= maxReplicatedSessions {
+			for _, gateway := range d.plan.Gateways {
+				hint := d.getHint(gateway)
+				hint.UndirectedUsers = append(hint.UndirectedUsers, session.User)
+			}
+		}
 		return nil, false
 	}
 	homes := d.plan.listHomes(session.Organization, session.User, d.record.NodeId)
 	for _, home := range homes {
-		d.hints[shard.NodeID(home.NodeId)] = append(d.hints[shard.NodeID(home.NodeId)], session.User)
+		hint := d.getHint(home)
+		hint.HomeUsers = append(hint.HomeUsers, session.User)
 		// A new gateway keeps its clients until the plan includes it.
 		if home.Address != "" && session.AcceptsHomes && hasNode(d.plan.Gateways, d.record.NodeId) {
 			addresses = append(addresses, home.Address)
 		}
 	}
 	return addresses, len(addresses) > 0 && !hasNode(homes, d.record.NodeId)
+}
+
+func (d *Directory) getHint(gateway *servicepb.GatewayRecord) *servicepb.RetentionHint {
+	node := shard.NodeID(gateway.NodeId)
+	if d.hints[node] == nil {
+		d.hints[node] = &servicepb.RetentionHint{}
+	}
+	return d.hints[node]
 }
 
 // Run reports the gateway's sessions and sends hints until ctx ends.
@@ -106,8 +129,19 @@ func (d *Directory) Run(ctx context.Context) {
 			d.sendHints()
 		}
 	})
-	for shard.SleepContext(ctx, reportInterval) {
+	for hintTime := time.Now(); shard.SleepContext(ctx, reportInterval); {
+		version := d.plan.Version
 		d.sendReport(ctx)
+		isChanged := d.plan.Version != version // Homes have changed or restarted.
+		if !isChanged && time.Since(hintTime) < undirectedRetention/3 {
+			continue
+		}
+		for session := range d.config.Sessions {
+			if isChanged || !session.AcceptsHomes {
+				d.AssignHomes(session)
+			}
+		}
+		hintTime = time.Now()
 	}
 }
 
@@ -115,12 +149,17 @@ func (d *Directory) Run(ctx context.Context) {
 func (d *Directory) sendHints() {
 	d.mutex.Lock()
 	hints := d.hints
-	d.hints = map[shard.NodeID][]string{}
+	d.hints = map[shard.NodeID]*servicepb.RetentionHint{}
 	d.mutex.Unlock()
-	for node, users := range hints {
-		for batch := range slices.Chunk(users, maxUsersPerHint) {
-			payload := wirefield.EncodeMessage(&servicepb.UserList{Users: batch})
-			_ = d.config.Router.SendToNode(node, traffic.Bulk, servicepb.NodeMethodRetainUsers, payload)
+	for node, hint := range hints {
+		send := func(batch *servicepb.RetentionHint) {
+			_ = d.config.Router.SendToNode(node, traffic.Bulk, servicepb.NodeMethodRetainUsers, wirefield.EncodeMessage(batch))
+		}
+		for users := range slices.Chunk(hint.HomeUsers, maxUsersPerHint) {
+			send(&servicepb.RetentionHint{HomeUsers: users})
+		}
+		for users := range slices.Chunk(hint.UndirectedUsers, maxUsersPerHint) {
+			send(&servicepb.RetentionHint{UndirectedUsers: users})
 		}
 	}
 }
@@ -148,7 +187,4 @@ func (d *Directory) sendReport(ctx context.Context) {
 	d.mutex.Lock()
 	d.plan = newPlan(next)
 	d.mutex.Unlock()
-	for session := range d.config.Sessions { // Homes have changed or restarted.
-		d.AssignHomes(session)
-	}
 }

@@ -26,18 +26,23 @@ type interval struct{ start, length float64 }
 // plan is an AffinityPlan with its intervals. It is immutable.
 type plan struct {
 	*servicepb.AffinityPlan
-	intervals map[string]interval
+	intervals    map[string]interval
+	sessionCount uint64
 }
 
 func newPlan(message *servicepb.AffinityPlan) *plan {
-	return &plan{message, computeIntervals(message.Organizations)}
+	return &plan{message, computeIntervals(message.Organizations), sumWeights(message.Organizations)}
+}
+
+func sumWeights(weights []*servicepb.OrganizationWeight) (sessionCount uint64) {
+	for _, weight := range weights {
+		sessionCount += weight.SessionCount
+	}
+	return sessionCount
 }
 
 func computeIntervals(weights []*servicepb.OrganizationWeight) map[string]interval {
-	var total, start float64
-	for _, weight := range weights {
-		total += float64(weight.SessionCount)
-	}
+	total, start := float64(sumWeights(weights)), 0.0
 	intervals := make(map[string]interval, len(weights))
 	for _, weight := range weights {
 		length := float64(weight.SessionCount) / max(total, 1)

@@ -9,6 +9,9 @@ import (
 	"korvel.example/korvel/internal/traffic"
 )
 
+// maxCountedRecords bounds what a cursor, which a client chooses, adds to the count of queued pushes.
+const maxCountedRecords = 64
+
 // query asks a group's leader whether a user is a member.
 type query struct {
 	group *group
@@ -190,6 +193,7 @@ func (h *Hub) answerQuery(q *query, firstSequence, head uint64, now time.Duratio
 	for _, s := range subscribers {
 		missed.subscriber, missed.call, missed.callSequence = s, q.call.addStep(), head
 		s.queue.pushRange(q.group.id, missed, now)
+		h.metrics.queuedCount.Add(int64(min(head-missed.after, maxCountedRecords)))
 	}
 }
 

@@ -10,12 +10,10 @@ import (
 )
 
 const (
-	// A user is followed for visitorRetention after the last session, or for residentRetention after
-	// RetainUser. Following costs the gateway the records of the user's groups.
-	visitorRetention  = time.Minute
-	residentRetention = 14 * 24 * time.Hour
-	evictionInterval  = 5 * time.Second
-	maxLoadedUsers    = 64
+	// A user is followed for at least visitorRetention after the last session.
+	visitorRetention = time.Minute
+	evictionInterval = 5 * time.Second
+	maxLoadedUsers   = 64
 )
 
 // loadState says whether the groups that a user's account lists are in the index. From then on the
@@ -42,15 +40,15 @@ type loadQueue struct {
 	isRunning bool
 }
 
-// RetainUser makes h follow the groups of the user name, whose devices may connect later.
-func (h *Hub) RetainUser(name string) {
+// RetainUser makes h follow the groups of the user name for at least duration, because its devices may connect later.
+func (h *Hub) RetainUser(name string, duration time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.index.usersByName[name] == nil && h.index.membershipCount >= h.config.MaxMemberships {
 		return
 	}
 	u, loader := h.followUser(name), &h.getAccountTable(name).loader
-	u.expiry = h.config.ReadClock() + residentRetention
+	u.expiry = max(u.expiry, h.config.ReadClock()+duration)
 	if u.loadState == loadAbsent {
 		loader.enqueueUser(&loader.background, u)
 	}
