@@ -1,99 +1,242 @@
 package admin_test
 
 import (
-	"context"
-	"flag"
-	"os"
-	"path/filepath"
+	"errors"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
-	"korvel.example/korvel/internal/browsertest"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/signin"
 )
 
-var screenshotDirectory = flag.String("screenshots", "", "directory for screenshots of the console")
-
-type browser struct {
-	*testing.T
-	ctx context.Context
+func TestConsole(t *testing.T) {
+	runScenarios(t, []consoleScenario{
+		{"search", testSearchMatchesAnyWordInAnyCase},
+		{"revocation", testRevocationShowsProgress},
+		{"undo", testUndoRemovesSelectedUsers},
+		{"back", testBackClosesTheDialog},
+		{"slow request", testRunningRequestCannotBeCancelled},
+		{"audit log", testAuditLogHasPages},
+		{"equal names", testDevicesOfOneNameAreDistinct},
+		{"only device", testOnlyDeviceHasAWarning},
+		{"keyboard in a narrow window", testKeyboardInNarrowWindow},
+		{"errors", testErrorsSayWhatToDo},
+		{"stopped nodes", testStoppedNodesAreShown}, // It ends the console.
+	})
 }
 
-// openConsole starts Chromium on the first node's console, trusting only that node's key.
-func openConsole(t *testing.T) browser {
-	address := shared.Cluster.Nodes()[0].WebAddress
-	ctx := browsertest.StartChromium(newTestContext(t), t, shared.Cluster.ClientTLSConfig(), address)
-	requireNoError(t, chromedp.Do(ctx, chromedp.Navigate("https://"+address)))
-	return browser{t, ctx}
-}
-
-func (b browser) clickElement(selector string) {
-	b.Helper()
-	requireNoError(b.T, chromedp.Do(b.ctx, chromedp.Click(selector)))
-}
-
-func (b browser) waitForText(selector, expected string) {
-	b.Helper()
-	browsertest.WaitForText(b.ctx, b.T, selector, expected)
-}
-
-// signInAs signs in at the development issuer and waits until resultSelector is visible.
-func (b browser) signInAs(user, resultSelector string) {
-	b.Helper()
-	b.clickElement("#sign-in")
-	requireNoError(b.T, chromedp.Do(b.ctx, chromedp.SendKeys("input[name=user]", user+"\r"), chromedp.WaitVisible(resultSelector)))
-}
-
-func (b browser) saveScreenshot(name string) {
-	if *screenshotDirectory != "" {
-		image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
-		requireNoError(b.T, err)
-		requireNoError(b.T, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), image, 0o644))
+func testSearchMatchesAnyWordInAnyCase(p consolePage) {
+	for _, user := range []string{"kofi", "Kofi.Mensah", "abena"} {
+		p.enrolUser(user)
+	}
+	for _, step := range [][2]string{{"Kofi", "Kofi.Mensah,kofi"}, {"\b\b\b\bmensah", "Kofi.Mensah"}, {"x", "No user matches."}} {
+		p.PressKeys(step[0])
+		p.WaitUntil("[...document.querySelectorAll('#users li')].map(item => item.textContent).join() === %q", step[1])
 	}
 }
 
-func TestConsoleRevokesDeviceInBrowser(t *testing.T) {
-	const user, laptopName = "kofi<b>&co#1", `<img src=x onerror="alert(1)"> laptop`
-	b := openConsole(t)
-	laptop, err := shared.StartDevice(b.ctx, deviceengine.Enrol, shared.BuildConfig(user, laptopName))
-	requireNoError(t, err)
-	phone, err := shared.StartDevice(b.ctx, laptop.LinkSibling, shared.BuildConfig(user, "phone"))
-	requireNoError(t, err)
+func testRevocationShowsProgress(p consolePage) {
+	const user, laptopName = "yaw<b>&co#1", `<img src=x onerror="alert(1)"> laptop`
+	laptop := p.startDevice(deviceengine.Enrol, user, laptopName)
+	phone := p.startDevice(laptop.LinkSibling, user, "phone")
 	for range 3 {
-		_, err := phone.CreateGroup(b.ctx)
-		requireNoError(t, err)
+		p.requireSuccess(phone.CreateGroup(p.ctx))
 	}
 	phone.Disconnect()
+	p.PressKeys("yaw")
+	p.WaitForText("#users li:only-child", user)
+	p.ClickElement("#users a")
+	p.WaitForText("#user", user)
+	p.WaitForText("#devices", laptopName)
 
-	b.signInAs("ama", "#error")
-	b.waitForText("#error", "not an administrator")
-	b.signInAs(signin.DevelopmentAdministrator, "#prefix")
-	requireNoError(t, chromedp.Do(b.ctx, chromedp.SendKeys("#prefix", "kofix")))
-	b.waitForText("#users", "No user matches")
-	requireNoError(t, chromedp.Do(b.ctx, chromedp.SendKeys("#prefix", "\b")))
-	b.clickElement("#users a")
-	b.waitForText("#user", user)
-	b.waitForText("#devices", laptopName)
-
-	b.clickElement("#devices tr:nth-child(2) button")
-	b.waitForText("#confirmation", laptopName)
-	b.saveScreenshot("confirmation")
-	b.clickElement("button#confirm")
-	b.waitForText("#revocations", "Locked out and sealed")
-	b.waitForText("#revocations", "0 refreshed, 0 evicted, 3 pending")
-	b.waitForText("#revocations", "Waiting for another device")
-	b.saveScreenshot("pending")
+	p.ClickElement(buildRevokeSelector(laptop))
+	p.WaitForText("#confirmation", laptopName)
+	p.waitUntilHidden("#confirmation-warning")
+	p.ClickElement("#confirm")
+	p.WaitForText("#revocations", "Locked out and sealed")
+	p.WaitForText("#revocations", "0 refreshed, 0 evicted, 3 pending")
+	p.WaitForText("#revocations", "Waiting for another device")
 
 	phone.Connect()
-	b.waitForText("#revocations", "3 refreshed, 0 evicted, 0 pending")
-	b.waitForText("#revocations", "Done")
-	b.waitForText("#audit", "administrator admin")
+	p.WaitForText("#revocations", "3 refreshed, 0 evicted, 0 pending")
+	p.WaitForText("#revocations", "Done")
+	p.WaitForText("#audit", "administrator admin")
+}
 
-	b.clickElement("#cluster-link")
-	b.waitForText("#cluster-view", "account-0")
-	b.saveScreenshot("cluster")
-	b.clickElement("#sign-out")
-	requireNoError(t, chromedp.Do(b.ctx, chromedp.WaitVisible("#sign-in")))
+func testUndoRemovesSelectedUsers(p consolePage) {
+	laptop, accomplice, second := p.enrolUser("esi"), p.enrolUser("mallory"), p.enrolUser("trudy")
+	group, err := p.enrolUser("ama").CreateGroupWith(p.ctx, "esi")
+	requireNoError(p.T, errors.Join(err, laptop.SyncGroup(p.ctx, group)))
+	p.requireSuccess(laptop.AddMembers(p.ctx, group, "mallory"))
+	p.requireSuccess(laptop.RemoveMembers(p.ctx, group, "ama"))
+	requireNoError(p.T, accomplice.SyncGroup(p.ctx, group))
+	p.requireSuccess(accomplice.AddMembers(p.ctx, group, "trudy"))
+	requireNoError(p.T, second.SyncGroup(p.ctx, group))
+	p.requireSuccess(laptop.Revoke(p.ctx, laptop.ID()))
+
+	p.openUser("esi")
+	p.WaitForText("#revocations", "membership changes by the device: 2")
+	p.ClickElement("#revocations a")
+	p.waitForRowCount("#changes", 3)
+	p.WaitForText("#changes", "A member of the group must add this user again")
+	p.ClickElement("#changes input[aria-label$=trudy]")
+	p.saveScreenshot("changes")
+	p.ClickElement("#undo-selected")
+	p.WaitForText("#confirmation", "again: trudy")
+	p.ClickElement("#confirm")
+	p.WaitForText("#changes", "Undone")
+	p.WaitForText("#audit", "additions undone: 1")
+	if _, err := second.UpdateLeaf(p.ctx, group); !errors.Is(err, deviceengine.ErrNotMember) {
+		p.Fatalf("the removed user's commit returned %v, expected ErrNotMember", err)
+	}
+
+	p.WaitForText("#changes", "Can still read")
+	p.WaitForText("#undo-all:disabled", "")
+	p.EvaluateScript(`Object.assign(document.querySelector("#since"), { value: "2020-01-01T09:30" }).dispatchEvent(new Event("input"))`)
+	p.ClickElement("#undo-all:enabled")
+	p.ClickElement("#confirm")
+	p.WaitUntil("!document.querySelector('#changes input')")
+}
+
+func testBackClosesTheDialog(p consolePage) {
+	p.enrolUser("first")
+	p.openUser("first")
+	for _, button := range []string{"#deactivate", buildRevokeSelector(p.enrolUser("second"))} {
+		p.openUser("second")
+		p.ClickElement(button)
+		p.WaitForText("#confirmation", "second")
+		p.EvaluateScript("history.back()")
+		p.WaitForText("#user", "first")
+		p.waitUntilHidden("#confirmation")
+	}
+}
+
+func testRunningRequestCannotBeCancelled(p consolePage) {
+	p.openUser(p.enrolUser("leaver").User())
+	p.interceptCalls("DeactivateAccount", "(window.delayedCall = Promise.withResolvers()).promise")
+	p.ClickElement("#deactivate")
+	p.ClickElement("#confirm")
+	p.PressKeys("\x1b\x1b")
+	p.WaitForText("#confirmation-progress", "cannot be cancelled")
+	p.waitUntilHidden("#cancel")
+	p.saveScreenshot("progress")
+
+	p.EvaluateScript("delayedCall.reject(new Error('timeout'))")
+	p.WaitForText("#confirmation-error", "may have taken effect")
+	p.WaitForText("#cancel", "Close")
+	p.ClickElement("#confirm")
+	p.waitUntilHidden("#cancel")
+	p.EvaluateScript("delayedCall.resolve()")
+	p.WaitForText("#devices", "Deactivated")
+	p.waitUntilHidden("#confirmation")
+}
+
+func testAuditLogHasPages(p consolePage) {
+	laptop := p.enrolUser("collector")
+	for range 8 { // Each iteration makes 5 entries.
+		tablet := p.startDevice(laptop.LinkSibling, "collector", "tablet")
+		p.requireSuccess(laptop.Revoke(p.ctx, tablet.ID()))
+		p.requireSuccess(laptop.WatchRevocation(p.ctx, tablet.ID(), nil))
+	}
+	p.openUser("collector")
+	p.waitForRowCount("#audit", 30)
+	p.ClickElement("#older-user-entries")
+	p.waitForRowCount("#audit", 11)
+	p.WaitForText("#audit", "enrolled")
+	p.WaitForText("#audit", "no older entries")
+	p.ClickElement("#newest-user-entries")
+	p.waitForRowCount("#audit", 30)
+
+	p.enrolUser("newcomer")
+	p.ClickElement("#audit-link")
+	p.WaitForText("#organization-audit", "newcomer")
+	p.WaitForText("#organization-audit", "collector")
+	p.saveScreenshot("audit")
+	p.ClickElement("#older-organization-entries")
+	p.WaitUntil("!document.querySelector('#organization-audit').innerText.includes('newcomer')")
+}
+
+func testDevicesOfOneNameAreDistinct(p consolePage) {
+	old := p.enrolUser("kwame")
+	replacement := p.startDevice(old.LinkSibling, "kwame", "laptop")
+	p.requireSuccess(replacement.Revoke(p.ctx, old.ID()))
+	p.openUser("kwame")
+	p.WaitForText("#revocations h3", "laptop "+abbreviateID(old))
+	p.WaitForText("#audit", "revoked\tlaptop "+abbreviateID(old)+"\tlaptop "+abbreviateID(replacement))
+	p.WaitForText("#devices tr:has(button) [data-heading='Last seen']", "Connected now")
+	p.WaitForText("#devices tr:has(.bad) [data-heading='Last seen']", p.EvaluateScript("new Date().getFullYear()"))
+}
+
+func testOnlyDeviceHasAWarning(p consolePage) {
+	laptop := p.enrolUser("akua")
+	p.requireSuccess(laptop.CreateGroup(p.ctx))
+	p.openUser("akua")
+	p.ClickElement(buildRevokeSelector(laptop))
+	p.WaitForText("#confirmation-warning", "only device")
+	p.ClickElement("#confirm")
+	p.WaitForText("#devices", "must recover the account")
+	p.WaitForText("#revocations", "Waiting for the user to recover")
+}
+
+func testKeyboardInNarrowWindow(p consolePage) {
+	laptop := p.startDevice(deviceengine.Enrol, "nana.owusu-ansah@subsidiary.example.com", "LAPTOP-0123456789ABCDEF0123456789")
+	p.requireSuccess(laptop.CreateGroup(p.ctx))
+	button := buildRevokeSelector(laptop)
+	p.SetViewport(360, 640)
+	p.PressKeys("owusu")
+	p.WaitForText("#users li:only-child", "nana")
+	p.PressKeys("\t\t\r")
+	p.waitForFocus("#user")
+	p.requireInViewport(button)
+	p.PressKeys("\t\t")
+	p.waitForFocus(button)
+	p.saveScreenshot("narrow-account")
+
+	p.requireSuccess(laptop.CreateGroup(p.ctx)) // The page replaces the focused button.
+	p.WaitForText("#devices", "Groups: 2")
+	p.PressKeys("\r")
+	p.waitForFocus("#cancel")
+	p.requireSuccess(laptop.CreateGroup(p.ctx))
+	p.WaitForText("#devices", "Groups: 3")
+	p.PressKeys("\x1b")
+	p.waitForFocus(button)
+
+	p.PressKeys("\r\t")
+	p.requireInViewport("#confirm")
+	p.saveScreenshot("narrow-dialog")
+	p.PressKeys("\r")
+	p.WaitForText("#revocations", "Locked out")
+	p.waitForFocus("#user")
+	p.requireInViewport("#user")
+	p.EvaluateScript("document.querySelector('#revocations').scrollIntoView()")
+	p.saveScreenshot("narrow-revocation")
+}
+
+func testErrorsSayWhatToDo(p consolePage) {
+	p.openUser(p.enrolUser("adwoa").User())
+	p.interceptCalls("api/", "Promise.reject(new TypeError('Failed to fetch'))")
+	p.WaitForText("#error", "Check your network connection")
+	p.WaitForText("#account.stale", "adwoa")
+	p.EvaluateScript("window.fetch = originalFetch")
+	p.waitUntilHidden("#error")
+
+	p.EvaluateScript(`sessionStorage.setItem("session", JSON.stringify({ idToken: "expired" }))`)
+	p.WaitForText("#error", "Your session has expired. Sign in again")
+	p.signInAs("adwoa")
+	p.WaitForText("#error", "not an administrator. Sign in with another account")
+	p.signInAs(signin.DevelopmentAdministrator)
+	p.WaitForText("#user", "adwoa")
+}
+
+func testStoppedNodesAreShown(p consolePage) {
+	nodes := p.Cluster.Nodes()
+	p.ClickElement("#cluster-link")
+	p.WaitForText("#cluster-view", "Cluster healthy")
+	requireNoError(p.T, nodes[len(nodes)-1].Kill())
+	p.WaitForText("#cluster-view", "Cluster degraded")
+	requireNoError(p.T, nodes[0].Kill())
+	p.WaitForText("#cluster-view", "Cluster unreachable")
+	p.WaitForText("#error", "open the console on another node")
+	p.waitUntilHidden("#cluster-view .if-current")
+	p.WaitUntil("getComputedStyle(document.querySelector('#cluster-view'), '::before').content.includes('Out of date')")
+	p.saveScreenshot("unreachable")
 }

@@ -1,86 +1,84 @@
 // Routes between the views and keeps the visible one current by polling.
 
+import { closeConfirmation, confirmAction } from "./confirmation.js";
+import { formatDeviceId, formatTime, getElement, showError, updateElement } from "./elements.js";
+import {
+  listActiveDevices, recoveryAdvice, renderAuditLog, renderCluster, renderDevices, renderRevocation, renderUsers,
+} from "./render.js";
+import { loadReview } from "./review.js";
 import { beginSignIn, callApi, endSession, finishSignIn, getSession } from "./session.js";
-import { formatDeviceId, renderAuditLog, renderCluster, renderDevices, renderRevocation, renderUsers } from "./render.js";
 
 const idlePollMs = 2000;
 const pendingPollMs = 300;
 const pageSize = 30;
+const views = ["users", "audit", "cluster"];
 
-const getElement = (id) => document.getElementById(id);
-const renderedData = new Map();
+// changeCounts is by device and stage of its revocation, because counting asks every group shard.
+const changeCounts = new Map();
 let refreshNumber = 0;
 let pollTimer;
 
-// updateElement skips unchanged data, so that polling keeps the focus and the text selection.
-function updateElement(id, data, render) {
-  const encoded = JSON.stringify(data);
-  if (renderedData.get(id) !== encoded) getElement(id).replaceChildren(...render(data));
-  renderedData.set(id, encoded);
-}
-
-function showError(error) {
-  Object.assign(getElement("error"), { hidden: !error, textContent: error?.message });
-}
-
-function confirmAction({ title, text, buttonText, method, request }) {
-  const button = getElement("confirm");
-  getElement("confirmation-title").textContent = title;
-  getElement("confirmation-text").textContent = text;
-  getElement("confirmation-error").textContent = "";
-  button.textContent = buttonText;
-  button.onclick = async () => {
-    button.disabled = true;
-    try {
-      await callApi(method, request);
-      getElement("confirmation").close();
-    } catch (error) {
-      getElement("confirmation-error").textContent = error.message;
-    }
-    button.disabled = false;
-    refreshView();
-  };
-  getElement("confirmation").showModal();
-}
-
-function revokeDevice(user, device) {
+function revokeDevice(account, device) {
+  const isLastDevice = listActiveDevices(account).every((active) => active.key === device.key);
   confirmAction({
-    title: `Revoke device ${formatDeviceId(device.key)}?`, buttonText: "Revoke",
-    text: `This cannot be undone. User ${user} loses the device "${device.name}".`,
-    method: "RevokeDevice", request: { user, deviceKey: device.key },
+    title: `Revoke device ${formatDeviceId(device.key)}`, buttonText: "Revoke", nextFocusId: "user",
+    text: `This cannot be undone. User ${account.user} loses the device "${device.name}".`,
+    warning: isLastDevice ? `This is the user's only device. ${recoveryAdvice}` : "",
+    run: () => callApi("RevokeDevice", { user: account.user, deviceKey: device.key }),
   });
 }
 
 function deactivateAccount(user) {
   confirmAction({
-    title: `Deactivate ${user}?`, buttonText: "Deactivate",
+    title: `Deactivate ${user}`, buttonText: "Deactivate", nextFocusId: "user",
     text: "This cannot be undone. Every device is revoked, the user is removed from every group, and the name cannot enrol again.",
-    method: "DeactivateAccount", request: { user },
+    run: () => callApi("DeactivateAccount", { user }),
   });
+}
+
+async function fetchRevocation(user, summary) {
+  const { deviceKey, acknowledged, done } = summary;
+  const countKey = [deviceKey, acknowledged, done].join();
+  const countChanges = changeCounts.get(countKey) === undefined;
+  const status = done && !countChanges ? summary
+    : await callApi("GetRevocation", { user, deviceKey, listPending: true, countChanges });
+  if (countChanges) changeCounts.set(countKey, status.membershipChangeCount);
+  return { ...status, membershipChangeCount: changeCounts.get(countKey) };
+}
+
+async function fetchAuditPage(user, beforeCursor) {
+  const { entries } = await callApi("ReadAuditLog", { user, beforeCursor, limit: pageSize + 1 });
+  const nextCursor = entries.length > pageSize ? entries[pageSize - 1].cursor : "";
+  return { entries: entries.slice(0, pageSize), isFirst: !beforeCursor, nextCursor };
 }
 
 // Each load function resolves to a function that updates the page and may return a poll interval.
 
 async function loadUsers(selectedUser) {
-  const { users } = await callApi("FindUsers", { prefix: getElement("prefix").value.trim(), pendingOnly: getElement("pending-only").checked, limit: pageSize });
+  const { users } = await callApi("FindUsers", {
+    prefix: getElement("prefix").value.trim(), pendingOnly: getElement("pending-only").checked, limit: pageSize + 1,
+  });
   return () => updateElement("users", { users, selectedUser, limit: pageSize }, renderUsers);
 }
 
-async function loadAccount(user) {
+async function loadAccount(user, beforeCursor) {
   const { revocations, ...account } = await callApi("GetAccount", { user });
   revocations.sort((a, b) => b.revocationCount - a.revocationCount);
-  const statuses = await Promise.all(revocations.map((status) =>
-    status.done ? status : callApi("GetRevocation", { user, deviceKey: status.deviceKey, listPending: true })));
-  const { entries } = await callApi("ReadAuditLog", { user, limit: pageSize });
+  const statuses = await Promise.all(revocations.map((summary) => fetchRevocation(user, summary)));
+  const page = await fetchAuditPage(user, beforeCursor);
   return () => {
-    getElement("account").hidden = false;
-    getElement("user").textContent = user;
-    Object.assign(getElement("deactivate"), { hidden: account.deactivated, onclick: () => deactivateAccount(user) });
+    updateElement("user", account.user, () => [account.user]);
+    Object.assign(getElement("deactivate"), { hidden: account.deactivated, onclick: () => deactivateAccount(account.user) });
     updateElement("devices", account, () => renderDevices(account, revokeDevice));
-    updateElement("revocations", statuses, () => statuses.map((status) => renderRevocation(account, status)));
-    updateElement("audit", { account, entries }, renderAuditLog);
+    updateElement("revocations", { account, statuses }, () => statuses.map((status) => renderRevocation(account, status)));
+    updateElement("audit", { page, route: { user }, devices: account.devices }, renderAuditLog);
     return statuses.every((status) => status.done) ? idlePollMs : pendingPollMs;
   };
+}
+
+async function loadAuditLog(beforeCursor) {
+  const page = await fetchAuditPage("", beforeCursor);
+  return () => updateElement("organization-audit", { page, route: { view: "audit" }, devices: [] }, renderAuditLog);
 }
 
 async function loadCluster() {
@@ -88,36 +86,78 @@ async function loadCluster() {
   return () => updateElement("cluster-view", health, renderCluster);
 }
 
-// showRoute shows the view that the URL and the session select, and returns its load functions.
+// listPanels returns the parts of view that load separately. One with a subject is hidden until it shows
+// that subject, and its heading then gets the focus.
+function listPanels(view, { user, before, review }) {
+  return [
+    view === "users" && { id: "search", load: () => loadUsers(user) },
+    view === "users" && user && { id: "account", subject: user, headingId: "user", load: () => loadAccount(user, before) },
+    view === "users" && user && review &&
+      { id: "review", subject: review, headingId: "review-title", load: () => loadReview(user, review) },
+    view === "audit" && { id: "audit-view", load: () => loadAuditLog(before) },
+    view === "cluster" && { id: "cluster-view", load: loadCluster },
+  ].filter(Boolean);
+}
+
+// showRoute shows the view that the URL and the session select, and returns its panels.
 function showRoute() {
-  const route = new URLSearchParams(location.hash.slice(1));
-  const user = route.get("user");
-  const view = !getSession() ? "sign-in" : route.get("view") === "cluster" ? "cluster" : "users";
-  for (const name of ["sign-in", "users", "cluster"]) getElement(`${name}-view`).hidden = name !== view;
-  for (const name of ["users", "cluster"]) getElement(`${name}-link`).ariaCurrent = name === view ? "page" : null;
+  const route = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  const view = !getSession() ? "sign-in" : views.includes(route.view) ? route.view : "users";
+  for (const name of ["sign-in", ...views]) getElement(`${name}-view`).hidden = name !== view;
+  for (const name of views) getElement(`${name}-link`).ariaCurrent = name === view ? "page" : null;
   document.querySelector("nav").hidden = view === "sign-in";
   getElement("administrator").textContent = getSession()?.user;
-  if (getElement("user").textContent !== user) getElement("account").hidden = true;
-  if (view === "users") return [() => loadUsers(user), ...(user ? [() => loadAccount(user)] : [])];
-  return view === "cluster" ? [loadCluster] : [];
+  for (const [id, subject] of [["account", route.user], ["review", route.review]]) {
+    if (getElement(id).dataset.subject !== subject) getElement(id).hidden = true;
+  }
+  if (view === "sign-in") {
+    closeConfirmation();
+    getElement("sign-in").focus();
+  }
+  return listPanels(view, route);
+}
+
+// showPanel marks the panel's data as stale if update is undefined. It returns a poll interval.
+function showPanel({ id, subject, headingId }, update) {
+  const panel = getElement(id);
+  panel.classList.toggle("stale", !update);
+  const pollMs = update?.() ?? idlePollMs;
+  if (update) Object.assign(panel.dataset, { subject, updateTime: formatTime(Date.now()) });
+  if (update && headingId && panel.hidden) {
+    panel.hidden = false;
+    getElement(headingId).focus();
+    getElement(headingId).closest(".card").scrollIntoView({ block: "nearest" });
+  }
+  return pollMs;
 }
 
 async function refreshView() {
   const number = ++refreshNumber;
   clearTimeout(pollTimer);
-  const results = await Promise.allSettled(showRoute().map((load) => load()));
+  const panels = showRoute();
+  const results = await Promise.allSettled(panels.map((panel) => panel.load()));
   if (number !== refreshNumber || results.length === 0) return;
-  showError(results.find((result) => result.reason)?.reason);
-  pollTimer = setTimeout(refreshView, Math.min(...results.map((result) => result.value?.() ?? idlePollMs)));
+  const errors = results.map((result) => result.reason).filter(Boolean);
+  showError("error", errors.find((error) => error.needsSignIn) ?? errors[0]);
+  const pollMs = Math.min(...panels.map((panel, index) => showPanel(panel, results[index].value)));
+  pollTimer = setTimeout(refreshView, getSession() ? pollMs : 0);
 }
 
-getElement("sign-in").onclick = () => beginSignIn().catch(showError);
+const showSignInError = (error) => showError("error", error);
+
+getElement("sign-in").onclick = () => beginSignIn().catch(showSignInError);
 getElement("sign-out").onclick = () => {
   endSession();
   location.reload();
 };
-getElement("prefix").oninput = refreshView;
-getElement("pending-only").onchange = refreshView;
-window.onhashchange = refreshView;
-await finishSignIn().catch(showError);
+for (const id of ["prefix", "pending-only", "since"]) getElement(id).oninput = refreshView;
+addEventListener("actionend", refreshView);
+addEventListener("pagehide", closeConfirmation);
+addEventListener("hashchange", () => {
+  closeConfirmation();
+  getElement("since").value = "";
+  refreshView();
+});
+await finishSignIn().catch(showSignInError);
 refreshView();
+getElement("prefix").focus();

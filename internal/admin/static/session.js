@@ -1,5 +1,7 @@
 // Sign-in and API calls. The ID token lives in sessionStorage, so it ends with the tab.
 
+const callTimeoutMs = 15000;
+
 const readStored = (key) => JSON.parse(sessionStorage.getItem(key));
 
 export const getSession = () => readStored("session");
@@ -8,13 +10,36 @@ export function endSession() {
   sessionStorage.removeItem("session");
 }
 
+// explainFailure says what happened and what to do. status is that of HTTP, or undefined without a reply.
+function explainFailure(status, hadSession) {
+  switch (status) {
+    case undefined:
+      return "This node is unreachable. Check your network connection, or open the console on another node.";
+    case 400:
+      return "The request is not valid. Check the name or the link.";
+    case 401:
+      return hadSession ? "Your session has expired. Sign in again to continue." : "The sign-in failed. Try again.";
+    case 403:
+      return "This account is not an administrator. Sign in with another account, or ask for the administrator role.";
+    case 404:
+      return "Your organization has no such user or device. Search for the user by name.";
+    default:
+      return "The cluster cannot answer at the moment. If this lasts, check the Cluster page and tell its operator.";
+  }
+}
+
 export async function callApi(method, request = {}) {
   const session = getSession();
   const headers = session ? { Authorization: `Bearer ${session.idToken}` } : {};
-  const response = await fetch(`api/${method}`, { method: "POST", headers, body: JSON.stringify(request), signal: AbortSignal.timeout(15000) });
-  if (response.status === 401) endSession();
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+  const options = { method: "POST", headers, body: JSON.stringify(request), signal: AbortSignal.timeout(callTimeoutMs) };
+  const { status, text } = await fetch(`api/${method}`, options)
+    .then(async (response) => ({ status: response.status, text: await response.text() }))
+    .catch((error) => ({ text: error.message }));
+  if (status === 200) return JSON.parse(text);
+  const needsSignIn = status === 401 || status === 403;
+  if (needsSignIn) endSession();
+  const error = new Error(explainFailure(status, Boolean(session)), { cause: text });
+  throw Object.assign(error, { needsSignIn, isOutcomeUnknown: status === undefined || status >= 500 });
 }
 
 export async function beginSignIn() {

@@ -1,4 +1,3 @@
-// Package browsertest drives Chromium for tests.
 package browsertest
 
 import (
@@ -6,11 +5,9 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/base64"
-	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/chromedp/chromedp"
 )
@@ -46,9 +43,35 @@ func StartChromium(ctx context.Context, t *testing.T, config *tls.Config, addres
 // WaitForText fails the test unless the element at selector comes to contain expected.
 func WaitForText(ctx context.Context, t *testing.T, selector, expected string) {
 	t.Helper()
-	condition := fmt.Sprintf("document.querySelector(%q).innerText.includes(%q)", selector, expected)
-	if _, err := chromedp.Run(ctx, chromedp.Poll[bool](condition, chromedp.WithPollingTimeout(2*time.Minute))); err != nil {
-		text, _ := chromedp.Run(ctx, chromedp.Evaluate[string]("document.body.innerText"))
-		t.Fatalf("%s does not contain %q: %v\n%s", selector, expected, err, text)
-	}
+	Page{t, ctx, chromiumDriver{ctx}}.WaitForText(selector, expected)
+}
+
+type chromiumDriver struct{ ctx context.Context }
+
+func startChromiumDriver(ctx context.Context, t *testing.T, config *tls.Config, address string) driver {
+	return chromiumDriver{StartChromium(ctx, t, config, address)}
+}
+
+func (d chromiumDriver) navigateTo(url string) error {
+	return chromedp.Do(d.ctx, chromedp.Navigate(url))
+}
+
+func (d chromiumDriver) evaluateScript(expression string) (string, error) {
+	return chromedp.Run(d.ctx, chromedp.Evaluate[string](expression))
+}
+
+func (d chromiumDriver) pressKeys(keys string) error {
+	return chromedp.Do(d.ctx, chromedp.KeyEvent(keys))
+}
+
+func (d chromiumDriver) clickPoint(x, y int) error {
+	return chromedp.Do(d.ctx, chromedp.MouseClickXY(float64(x), float64(y)))
+}
+
+func (d chromiumDriver) setViewport(width, height int) error {
+	return chromedp.Do(d.ctx, chromedp.EmulateViewport(int64(width), int64(height)))
+}
+
+func (d chromiumDriver) captureScreenshot() ([]byte, error) {
+	return chromedp.Run(d.ctx, chromedp.CaptureScreenshot())
 }

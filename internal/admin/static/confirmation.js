@@ -1,0 +1,60 @@
+// The dialog that precedes each irreversible action.
+
+import { getElement, showError } from "./elements.js";
+
+const dialog = getElement("confirmation");
+
+// currentAction is the action that the open dialog shows.
+let currentAction;
+
+function showProgress(isRunning) {
+  dialog.closedBy = isRunning ? "none" : "closerequest";
+  dialog.oncancel = () => !isRunning; // For browsers without closedBy.
+  getElement("confirmation-buttons").hidden = isRunning;
+  getElement("confirmation-progress").hidden = !isRunning;
+  getElement(isRunning ? "confirmation-progress" : "cancel").focus();
+}
+
+function showFailure(action, error) {
+  const isShown = currentAction === action && !error.needsSignIn;
+  const outcome = error.isOutcomeUnknown ? "may have taken effect. It is safe to repeat." : "was refused.";
+  showError(isShown ? "confirmation-error" : "action-error", error, `The request "${action.title}" ${outcome}`);
+  if (isShown) {
+    getElement("cancel").textContent = "Close";
+    showProgress(false);
+  }
+  return isShown;
+}
+
+async function runAction(action) {
+  showError("confirmation-error");
+  showProgress(true);
+  const staysOpen = await action.run().then(() => false, (error) => showFailure(action, error));
+  if (currentAction === action && !staysOpen) {
+    closeConfirmation();
+    getElement(action.nextFocusId).focus();
+  }
+  dispatchEvent(new Event("actionend"));
+}
+
+export function confirmAction(action) {
+  currentAction = action;
+  // Polling may replace the button that has opened the dialog.
+  const openerId = document.activeElement.id;
+  dialog.onclose = () => currentAction === action && getElement(openerId)?.focus();
+  getElement("confirmation-title").textContent = `${action.title}?`;
+  getElement("confirmation-text").textContent = action.text;
+  getElement("confirmation-warning").textContent = action.warning;
+  getElement("cancel").textContent = "Cancel";
+  Object.assign(getElement("confirm"), { textContent: action.buttonText, onclick: () => runAction(action) });
+  showError("confirmation-error");
+  showError("action-error");
+  showProgress(false);
+  dialog.showModal();
+}
+
+// closeConfirmation does not stop a running action. The page then shows its failure.
+export function closeConfirmation() {
+  currentAction = undefined;
+  dialog.close();
+}
