@@ -35,11 +35,14 @@ func (p *Population) deriveInnerGroup(user int) (*innerGroup, error) {
 	}
 	leaves := make([]*mls.LeafNode, planned.DeviceCount)
 	for offset := range leaves {
-		key := ed25519.NewKeyFromSeed(p.deriveSecret("device key", planned.FirstDevice+offset))
+		// BuildInnerLeaf reads only the seed, and derives the public half.
+		key := make(ed25519.PrivateKey, ed25519.PrivateKeySize)
+		copy(key, p.deriveSecret("device key", planned.FirstDevice+offset))
 		options, err := clientAssembler.BuildInnerLeaf(key)
 		if err != nil {
 			return nil, err
 		}
+		copy(key[ed25519.SeedSize:], options.SignatureKey.Public)
 		options.EncryptionKey = suite.DeriveKeyPair(p.deriveSecret("inner leaf", planned.FirstDevice+offset))
 		options.Lifetime, creation.Extensions = mls.NewLifetime(p.creationTime, mls.DefaultLifetime), options.Extensions
 		if leaves[offset], err = mlsAssembler.SignLeaf(suite, options); err != nil {

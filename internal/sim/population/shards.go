@@ -44,6 +44,8 @@ type shardBuilder struct {
 type identifiedGroup struct {
 	*plan.Group
 	id [korvelv1.GroupIDBytes]byte
+	// owner repeats Members[0], which saves a cache miss for each membership.
+	owner int32
 }
 
 func (p *Population) newShardBuilder(issuerURL string) *shardBuilder {
@@ -61,7 +63,7 @@ func (p *Population) newShardBuilder(issuerURL string) *shardBuilder {
 			for _, user := range planned.Members {
 				b.groupsByUser[user] = append(b.groupsByUser[user], int32(len(b.groups)))
 			}
-			b.groups = append(b.groups, identifiedGroup{&organization.Groups[index], p.plan.BuildGroupID(planned.ID)})
+			b.groups = append(b.groups, identifiedGroup{&organization.Groups[index], p.plan.BuildGroupID(planned.ID), planned.Members[0]})
 		}
 	}
 	return b
@@ -202,7 +204,7 @@ func (b *shardBuilder) describeAccount(user int) (*account.Import, error) {
 	}
 	for _, index := range b.groupsByUser[user] {
 		var owner *virtualClient
-		if int(b.groups[index].Members[0]) == user {
+		if int(b.groups[index].owner) == user {
 			owner = a.virtualClient
 		}
 		source.Memberships = append(source.Memberships, buildMembership(b.groups[index].id[:], owner))
