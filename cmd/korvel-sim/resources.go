@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/shirou/gopsutil/v4/mem"
@@ -24,10 +25,22 @@ func limitResources() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	if memory, err := mem.VirtualMemory(); err == nil && os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(memoryLimitFraction * float64(memory.Total)))
-	}
+	limitMemory(1)
 	if err := priority.SetNiceIncrement(os.Getpid(), niceIncrement); err != nil {
 		fmt.Fprintln(os.Stderr, "korvel-sim: keeping the normal CPU priority:", err)
+	}
+}
+
+func limitMemory(processCount int) {
+	if memory, err := mem.VirtualMemory(); err == nil && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(memoryLimitFraction * float64(memory.Total) / float64(processCount)))
+	}
+}
+
+// shareMachine limits the process to its share of a machine with workerCount workers.
+func shareMachine(workerCount int) {
+	limitMemory(workerCount)
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS((runtime.GOMAXPROCS(0) + workerCount - 1) / workerCount)
 	}
 }

@@ -24,6 +24,7 @@ type runFlags struct {
 	runner.Options
 	profilePath                               string
 	reportPath, parentDirectory, pprofAddress string
+	workersPerMachine                         int
 	skipFaults                                bool
 }
 
@@ -45,6 +46,9 @@ func newRunCommand() *cobra.Command {
 			if err := errors.Join(f.validateFlags(), startProfiler(f.pprofAddress)); err != nil {
 				return err
 			}
+			if f.workersPerMachine > 1 {
+				shareMachine(f.workersPerMachine)
+			}
 			return f.runWorkload(command)
 		},
 	}
@@ -61,6 +65,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&f.SecretsDirectory, "secrets", "", "with --derive-population and --profile: the secrets directory of the cluster or of a node")
 	flags.IntVar(&f.WorkerIndex, "worker-index", 0, "this worker's index, from 0")
 	flags.IntVar(&f.Workers.Count, "worker-count", 1, "number of workers")
+	flags.IntVar(&f.workersPerMachine, "workers-per-machine", 1, "number of workers that share this machine's cores and memory")
 	flags.IntVar(&f.Workers.SiblingCount, "sibling-worker-count", 0, "reserve this many of the first workers for revoked users and their siblings")
 	flags.IntVar(&f.Workers.FirstOrganizationCount, "first-organization-worker-count", 0, "workers for the other users of the first organization (default: by expected load)")
 	flags.BoolVar(&f.Workers.ReservesProbeWorker, "probe-worker", false, "reserve the last worker for the latency probe")
@@ -90,6 +95,8 @@ func (f *runFlags) validateFlags() error {
 		return fmt.Errorf("--sibling-worker-count %d and --probe-worker must reserve from 0 to %d workers", f.Workers.SiblingCount, f.Workers.Count-1)
 	case f.Workers.FirstOrganizationCount < 0 || f.Workers.FirstOrganizationCount >= f.Workers.CountBackgroundWorkers():
 		return fmt.Errorf("--first-organization-worker-count is %d, expected 0 to %d", f.Workers.FirstOrganizationCount, f.Workers.CountBackgroundWorkers()-1)
+	case f.workersPerMachine < 1:
+		return fmt.Errorf("--workers-per-machine is %d, expected at least 1", f.workersPerMachine)
 	case f.StartDelay < 0:
 		return fmt.Errorf("--start-delay %v is negative", f.StartDelay)
 	case f.SavePopulation != "" && f.LoadPopulation+f.HistoryPath+f.reportPath != "":
@@ -115,7 +122,8 @@ func startProfiler(address string) error {
 	if address == "" {
 		return nil
 	}
-	const mutexSampleInterval = 100
+	const mutexSampleInterval, blockSampleInterval = 100, 10 * time.Millisecond
+	runtime.SetBlockProfileRate(int(blockSampleInterval))
 	runtime.SetMutexProfileFraction(mutexSampleInterval)
 	listener, err := net.Listen("tcp", address)
 	if err == nil {

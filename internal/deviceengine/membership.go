@@ -198,6 +198,15 @@ func (d *Device) Sync(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Most groups are current, and need no goroutine.
+	groups = slices.DeleteFunc(groups, func(g *group) bool {
+		view := g.getView()
+		isCurrent := isConfirmed[g] && view.status == statusActive && !view.needsRecords() && !view.needsRemoval() && !view.awaitsRepair()
+		if isCurrent {
+			g.schedule()
+		}
+		return isCurrent
+	})
 	err = runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
 		g := groups[index]
 		syncGroup := g.sync

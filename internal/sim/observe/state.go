@@ -11,9 +11,9 @@ import (
 // GroupState is a device's position in one group.
 type GroupState struct{ Group, Sequence, Epoch, Authenticator uint64 }
 
-// ListGroupStates returns the local state of each group of d.
-func ListGroupStates(d *deviceengine.Device) (states []GroupState) {
-	for _, id := range d.ListGroups() {
+// ListGroupStates returns the local state of d in each of groups.
+func ListGroupStates(d *deviceengine.Device, groups []deviceengine.GroupID) (states []GroupState) {
+	for _, id := range groups {
 		if state, err := d.GetGroup(id); err == nil {
 			states = append(states, GroupState{GetGroupKey(id[:]), state.Sequence, state.Epoch, history.ComputeDigest(state.EpochAuthenticator)})
 		}

@@ -6,8 +6,8 @@ const (
 	sizeSampleCount = 100_000
 	// commitCost is the CPU time to process a commit, relative to a message.
 	commitCost = 3
-	// setupLoadFraction is the weight of set-up, against the measured phase, in a worker's load.
-	setupLoadFraction = 0.5
+	// setupLoadFraction is the weight of set-up and verification, against the measured phase, in a worker's load.
+	setupLoadFraction = 0.2
 )
 
 // estimateGroupSizes returns the mean size of a group, and of a group drawn in proportion to size.

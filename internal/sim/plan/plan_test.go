@@ -151,3 +151,16 @@ func TestAssignUsersKeepsOrganizationsApart(t *testing.T) {
 		t.Errorf("workers by organization = %v, expected 79 in all and most in the first", workerCounts)
 	}
 }
+
+func TestAssignUsersBoundsTheConnectionsOfAWorker(t *testing.T) {
+	p := buildPlan(t, "peak", 1)
+	for workerCount := 19; workerCount < 50; workerCount++ {
+		connectionCounts := make([]int, workerCount)
+		for user, worker := range p.AssignUsers(Workers{Count: workerCount}) {
+			connectionCounts[worker] += p.Users[user].OnlineCount
+		}
+		if slices.Max(connectionCounts) > 19_500 || slices.Min(connectionCounts) == 0 {
+			t.Errorf("connections of %d workers = %v, expected 1 to 19,500 for each", workerCount, connectionCounts)
+		}
+	}
+}

@@ -10,7 +10,10 @@ import (
 const usersPerSiblingWorker = 8
 
 // maxRoundingFraction bounds the change of an organization's share when a boundary moves to that of a worker.
-const maxRoundingFraction = 0.25
+const maxRoundingFraction = 0.125
+
+// maxMeanConnections keeps a worker below a limit of 20,000 open files, even after such a change.
+const maxMeanConnections = 15_000
 
 // Workers describes the workers of a run.
 type Workers struct {
@@ -39,9 +42,12 @@ func (w Workers) CountBackgroundWorkers() int {
 func (p *Plan) AssignUsers(workers Workers) []int32 {
 	assignment, loads := make([]int32, len(p.Users)), p.estimateLoads()
 	backgroundCount := float64(workers.CountBackgroundWorkers())
+	fraction := min(loads[0], p.computeMaxFirstFraction(backgroundCount))
 	if workers.FirstOrganizationCount > 0 {
+		fraction = float64(workers.FirstOrganizationCount) / backgroundCount
+	}
+	if fraction != loads[0] {
 		loads[0] = 0
-		fraction := float64(workers.FirstOrganizationCount) / backgroundCount
 		for index, load := range normalizeWeights(loads) {
 			loads[index] = load * (1 - fraction)
 		}
@@ -73,6 +79,17 @@ func (p *Plan) AssignUsers(workers Workers) []int32 {
 		assignment[first.firstUser+index*ordinaryCount/movedCount] = int32(index % hostCount)
 	}
 	return assignment
+}
+
+// computeMaxFirstFraction returns the share of workerCount that the other organizations' connections leave to
+// the first, which is never below its share of the connections.
+func (p *Plan) computeMaxFirstFraction(workerCount float64) float64 {
+	firstCount, devicesPerConnection := p.Organizations[0].onlineDeviceCount, p.Workload.Population.DevicesPerConnection
+	if devicesPerConnection == 0 || firstCount == 0 {
+		return 1
+	}
+	otherWorkerCount := float64(p.OnlineDeviceCount-firstCount) / float64(devicesPerConnection) / maxMeanConnections
+	return max(1-otherWorkerCount/workerCount, float64(firstCount)/float64(p.OnlineDeviceCount))
 }
 
 // ListWorkers returns, in order, the workers to which assignment gives users of organizations.

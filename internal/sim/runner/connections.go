@@ -2,10 +2,14 @@ package runner
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/shirou/gopsutil/v4/process"
 
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/deviceengine"
@@ -91,6 +95,19 @@ func (w *worker) countConnections(deviceCount int) int {
 		return (deviceCount + size - 1) / size
 	}
 	return max(deviceCount/defaultDevicesPerConnection, minConnectionsPerNode*len(w.profile.Addresses)/w.Workers.Count, 1)
+}
+
+// checkFileLimit accepts any connectionCount on a system whose limit it cannot read.
+func checkFileLimit(connectionCount int) error {
+	const otherFileCount = 200
+	limits, _ := (&process.Process{Pid: int32(os.Getpid())}).Rlimit()
+	for _, limit := range limits {
+		if limit.Resource == process.RLIMIT_NOFILE && uint64(connectionCount+otherFileCount) > limit.Soft {
+			return fmt.Errorf("this worker needs %d connections but may open %d files: raise that limit or --worker-count",
+				connectionCount, limit.Soft)
+		}
+	}
+	return nil
 }
 
 // spreadDevices moves the online devices to the connections of the measured phase, and syncs them.

@@ -28,7 +28,7 @@ func (w *worker) selectShare(context.Context) error {
 	w.countPopulation()
 	w.shared = deviceengine.NewShared(cacheEntriesPerUser*min(w.Workload.Population.OrganizationSize, len(w.plan.Users)) + cacheEntriesPerCore*runtime.GOMAXPROCS(0))
 	w.dialSetupClients()
-	return nil
+	return checkFileLimit(w.countConnections(len(w.listOnlineDevices())))
 }
 
 func (w *worker) joinWorkers(ctx context.Context) error { return w.runInLockstep(ctx, w.joinBarrier) }

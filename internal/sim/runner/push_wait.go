@@ -23,7 +23,8 @@ const (
 // follower is a connected device, in this process or in its own.
 type follower struct {
 	*simulatedDevice
-	// readCursors is observe.ReadCursors for the device. It causes no request to the service.
+	// readCursors is observe.ReadCursors for the device, but may omit groups in which it has every message.
+	// It causes no request to the service.
 	readCursors func(context.Context, []deviceengine.GroupID) (observe.Cursors, error)
 	// cursors holds the groups in which the device may lack a message.
 	cursors observe.Cursors
@@ -39,6 +40,12 @@ type logTail struct {
 func (w *worker) listFollowers() (followers []*follower) {
 	for _, d := range w.listOnlineDevices() {
 		readCursors := func(_ context.Context, groups []deviceengine.GroupID) (observe.Cursors, error) {
+			if len(groups) == 0 {
+				groups = d.listGroups(d.mayLackMessage)
+			}
+			if len(groups) == 0 {
+				return nil, nil
+			}
 			return observe.ReadCursors(d.Device, groups), nil
 		}
 		followers = append(followers, &follower{simulatedDevice: d, readCursors: readCursors})

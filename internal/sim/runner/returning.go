@@ -2,10 +2,6 @@ package runner
 
 import (
 	"context"
-	"fmt"
-
-	"korvel.example/korvel/internal/sim/history"
-	"korvel.example/korvel/internal/sim/observe"
 )
 
 // returningUserCount is the number of users, of all workers, that are drawn to have an offline device
@@ -32,9 +28,7 @@ func (w *worker) drainReturningDevices(ctx context.Context) error {
 	devices := w.listDevices(func(d *simulatedDevice) bool { return d.isReturning && d.Device != nil })
 	return runStep(ctx, w, "return offline devices", 1, devices, func(ctx context.Context, d *simulatedDevice) error {
 		d.Connect()
-		w.reportError(fmt.Sprintf("sync returning device %d", d.index), d.Sync(ctx))
-		d.Disconnect()
-		d.recordFinalState(&history.Device{Drained: true}, observe.ListGroupStates(d.Device))
+		w.reportError("sync returning device", drainDevice(ctx, d))
 		return nil
 	})
 }

@@ -103,6 +103,7 @@ type worker struct {
 	revocations []*revocation
 	// malformedCommits is the set of each malformedCommit that a device has reported.
 	malformedCommits sync.Map
+	scheduled        scheduledTraffic
 	depositLog       depositLog
 }
 

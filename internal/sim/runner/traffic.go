@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,7 +28,13 @@ var errSkipped = errors.New("skipped by a load generator that was behind")
 func (w *worker) runTraffic(ctx context.Context, organization *plan.Organization, start time.Time) {
 	var operations errgroup.Group
 	operations.SetLimit(maxInFlightOperations)
+	maxMessageCounts := map[uint64]uint64{}
 	for operation := range w.plan.GenerateTraffic(organization) {
+		if operation.Kind == plan.OperationSend {
+			maxMessageCounts[uint64(operation.Group)]++
+		} else if operation.Kind != plan.OperationReconnect {
+			maxMessageCounts[uint64(operation.Group)] += 0
+		}
 		d, scheduled := w.devices[operation.Device], start.Add(operation.At)
 		if d == nil {
 			continue
@@ -49,6 +56,12 @@ func (w *worker) runTraffic(ctx context.Context, organization *plan.Organization
 			w.skipOperation(operation, operationTimeout)
 		}
 	}
+	for index, group := range organization.Groups {
+		if w.hasRevokedMember(&organization.Groups[index]) {
+			maxMessageCounts[uint64(group.ID)] = math.MaxUint64
+		}
+	}
+	w.scheduled.addGroups(maxMessageCounts)
 	w.reportError("run traffic", operations.Wait())
 }
 

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/audit"
@@ -91,7 +93,9 @@ func newReportingStep[T any](w *worker, name string, items []T, runTask func(con
 		}
 		return nil
 	}
-	return func(ctx context.Context) error { return runStep(ctx, w, name, tasksPerCore, items, runReportingTask) }
+	return func(ctx context.Context) error {
+		return runStep(ctx, w, name, syncTasksPerCore, items, runReportingTask)
+	}
 }
 
 // getSession returns a session of user, on a surviving device if the user is revoked.
@@ -122,7 +126,7 @@ func (v *verifier) addOwnedGroups() {
 		}
 	}
 	for _, group := range v.worker.groups {
-		if owner := v.getOwner(group.ID); owner != nil {
+		if owner := v.getOwner(group.ID); owner != nil && v.isAudited(uint64(group.ID)) {
 			addGroup(group.ID, owner, v.hasRevokedMember(group))
 		}
 	}
@@ -177,7 +181,7 @@ func (v *verifier) sendProbes(ctx context.Context) error {
 func drainDevice(ctx context.Context, d *simulatedDevice) error {
 	err := d.Sync(ctx)
 	d.Disconnect()
-	d.recordFinalState(&history.Device{Drained: true}, observe.ListGroupStates(d.Device))
+	d.recordFinalState(&history.Device{Drained: true}, observe.ListGroupStates(d.Device, d.listGroups(d.worker.isAudited)))
 	if err != nil {
 		return fmt.Errorf("device %d: %w", d.index, err)
 	}
@@ -262,10 +266,12 @@ func (v *verifier) auditGroup(ctx context.Context, g *auditedGroup) error {
 		}
 		v.recorder.Record(&history.History{Logs: []*history.GroupLog{log}})
 	}
+	// Stolen states that read a log together share the validation of its commits.
+	var readers errgroup.Group
 	for _, r := range g.revocations {
-		err = errors.Join(err, v.leakLog(ctx, r, g.id, records))
+		readers.Go(func() error { return v.leakLog(ctx, r, g.id, records) })
 	}
-	if err != nil {
+	if err = errors.Join(err, readers.Wait()); err != nil {
 		return fmt.Errorf("group %d: %w", key, err)
 	}
 	return nil

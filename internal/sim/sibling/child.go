@@ -238,7 +238,7 @@ func (s *Service) SyncState(_ bool, state *State) error {
 		return err
 	}
 	digest, err := s.device.ComputeStateDigest()
-	*state = State{history.ComputeDigest(digest), observe.ListGroupStates(s.device)}
+	*state = State{history.ComputeDigest(digest), observe.ListGroupStates(s.device, s.device.ListGroups())}
 	return err
 }
 
