@@ -4,9 +4,6 @@ import (
 	"slices"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/time/rate"
-
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/account/accountpb"
 	"korvel.example/korvel/internal/servicepb"
@@ -18,7 +15,6 @@ import (
 const (
 	claimBurst      = 4096
 	claimsPerSecond = 20
-	maxClaimPairs   = 1 << 15
 )
 
 // anyName is the target of the claims whose user must be looked up.
@@ -27,22 +23,14 @@ const anyName = "*"
 type claimPair struct{ claimer, target string }
 
 // claimLimiter holds a token bucket for each recently active pair of users.
-type claimLimiter struct {
-	buckets *lru.Cache[claimPair, *rate.Limiter]
+type claimLimiter struct{ *limiterCache[claimPair] }
+
+func newClaimLimiter() claimLimiter {
+	return claimLimiter{newLimiterCache[claimPair](claimsPerSecond, claimBurst)}
 }
 
-func newClaimLimiter() *claimLimiter {
-	buckets, _ := lru.New[claimPair, *rate.Limiter](maxClaimPairs) // Fails only for a size below 1.
-	return &claimLimiter{buckets}
-}
-
-func (l *claimLimiter) takeToken(pair claimPair, now time.Time) error {
-	bucket, found := l.buckets.Get(pair)
-	if !found {
-		bucket = rate.NewLimiter(claimsPerSecond, claimBurst)
-		l.buckets.ContainsOrAdd(pair, bucket)
-	}
-	if bucket.AllowN(now, 1) {
+func (l claimLimiter) takeToken(pair claimPair, now time.Time) error {
+	if l.takeTokens(pair, 1, now) {
 		return nil
 	}
 	err := korvelv1.Errorf(korvelv1.Error_OVERLOADED, "claims of user %q exceed %d per second after a burst of %d", pair.target, claimsPerSecond, claimBurst)
@@ -123,9 +111,11 @@ func (c deviceCall) forwardClaim(user string, claimID []byte) (*korvelv1.Respons
 }
 
 func (c deviceCall) uploadKeyPackages(request *korvelv1.UploadKeyPackagesRequest) (*korvelv1.Response, error) {
-	c.uploadSlots <- struct{}{}
-	upload, err := c.admitter.AdmitUpload(c.caller.User, request, time.Now())
-	<-c.uploadSlots
+	var upload *accountpb.Upload
+	err := c.runInSlot(c.uploadSlots, func() (err error) {
+		upload, err = c.admitter.AdmitUpload(c.caller.User, request, time.Now())
+		return err
+	})
 	if err == nil {
 		_, err = c.proposeAsCaller(&accountpb.Command{Body: &accountpb.Command_Upload{Upload: upload}})
 	}

@@ -9,6 +9,7 @@ import (
 	"korvel.example/korvel/internal/account/accountpb"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -21,17 +22,20 @@ const (
 // deviceCall is one request of one caller.
 type deviceCall struct {
 	*service
-	ctx    context.Context
-	caller *servicepb.Caller
+	ctx      context.Context
+	caller   *servicepb.Caller
+	deadline traffic.Deadline
 }
 
-// serveDevice returns a refusal as a Response, and an error of the shard as an error.
-func (s *service) serveDevice(ctx context.Context, request *servicepb.DeviceRequest) (*korvelv1.Response, error) {
-	response, err := deviceCall{s, ctx, request.Caller}.dispatchRequest(request.Request)
-	if refusal, isRefusal := errors.AsType[*korvelv1.Error](err); isRefusal {
-		return servicepb.NewErrorResponse(refusal), nil
-	}
-	return response, err
+// serveDevice replies with a refusal as a Response, and with an error of the shard as an error.
+func (s *service) serveDevice(request shard.Request) {
+	servicepb.ServeDevice.ServeInGoroutine(request, func(ctx context.Context, input *servicepb.DeviceRequest) (*korvelv1.Response, error) {
+		response, err := deviceCall{s, ctx, input.Caller, request.Deadline}.dispatchRequest(input.Request)
+		if refusal, isRefusal := errors.AsType[*korvelv1.Error](err); isRefusal {
+			return servicepb.NewErrorResponse(refusal), nil
+		}
+		return response, err
+	})
 }
 
 func (c deviceCall) dispatchRequest(request *korvelv1.Request) (*korvelv1.Response, error) {
@@ -77,6 +81,9 @@ func (c deviceCall) dispatchRequest(request *korvelv1.Request) (*korvelv1.Respon
 
 func (c deviceCall) proposeAsCaller(command *accountpb.Command) (*account.Result, error) {
 	command.Caller = c.caller
+	if err := c.chargeDiskReserve(command); err != nil {
+		return nil, err
+	}
 	return c.proposeCommand(c.ctx, command)
 }
 
@@ -98,10 +105,18 @@ func (c deviceCall) syncAccount(cursors *korvelv1.SyncAccountRequest) (*korvelv1
 	return c.readUpdate(cursors)
 }
 
-func (s *service) viewLargeRows(read func(shard.Reader) error) error {
-	s.readSlots <- struct{}{}
-	defer func() { <-s.readSlots }()
-	return s.replica.View(read)
+// runInSlot runs task unless the request's deadline passes while it waits for one of slots.
+func (c deviceCall) runInSlot(slots chan struct{}, task func() error) error {
+	slots <- struct{}{}
+	defer func() { <-slots }()
+	if c.deadline.HasPassed() {
+		return shard.ErrDeadlinePassed
+	}
+	return task()
+}
+
+func (c deviceCall) viewLargeRows(read func(shard.Reader) error) error {
+	return c.runInSlot(c.readSlots, func() error { return c.replica.View(read) })
 }
 
 func (c deviceCall) readUpdate(cursors *korvelv1.SyncAccountRequest) (*korvelv1.Response, error) {

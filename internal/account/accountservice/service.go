@@ -79,18 +79,23 @@ func NewFactory(config Config) shard.ServiceFactory {
 	}
 	admitter, claims := &account.Admitter{Issuer: config.Issuer, KeySet: config.KeySet}, newClaimLimiter()
 	uploadSlots, readSlots := make(chan struct{}, runtime.GOMAXPROCS(0)), make(chan struct{}, runtime.GOMAXPROCS(0))
+	reserveBudgets := newReserveBudgets()
 	return func(replica shard.Replica, router shard.Router) shard.Service {
-		return &service{config: config, admitter: admitter, claims: claims, uploadSlots: uploadSlots, readSlots: readSlots, replica: replica, router: router}
+		return &service{
+			config: config, admitter: admitter, claims: claims, reserveBudgets: reserveBudgets,
+			uploadSlots: uploadSlots, readSlots: readSlots, replica: replica, router: router,
+		}
 	}
 }
 
 type service struct {
-	config   Config
-	admitter *account.Admitter
-	claims   *claimLimiter
-	replica  shard.Replica
-	router   shard.Router
-	rowCache account.RowCache
+	config         Config
+	admitter       *account.Admitter
+	claims         claimLimiter
+	reserveBudgets *limiterCache[reserveBudgetKey]
+	replica        shard.Replica
+	router         shard.Router
+	rowCache       account.RowCache
 	// uploadSlots bounds the node's concurrent KeyPackage verifications, which would delay Raft.
 	uploadSlots chan struct{}
 	// readSlots bounds the node's concurrent reads of up to 24 MiB, which a request of a few bytes starts.
@@ -168,7 +173,7 @@ func (s *service) RunLeader(ctx context.Context) {
 func (s *service) HandleRequest(request shard.Request) {
 	switch request.Method {
 	case servicepb.MethodDeviceRequest:
-		servicepb.ServeDevice.ServeInGoroutine(request, s.serveDevice)
+		s.serveDevice(request)
 	case servicepb.MethodGetDeviceState:
 		servicepb.GetDeviceState.ServeInGoroutine(request, s.getDeviceState)
 	case servicepb.MethodGetHeads:

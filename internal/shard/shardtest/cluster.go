@@ -148,7 +148,8 @@ func (r *router) CallAsync(ctx context.Context, id shard.ID, method shard.Method
 	}
 	deliver := func(reply func([]byte, error)) {
 		leader.service.HandleRequest(shard.Request{
-			Context: leader.ctx, From: r.node, Method: method, Class: traffic.GetClass(ctx), Payload: payload, Reply: reply,
+			Context: leader.ctx, From: r.node, Method: method, Payload: payload, Reply: reply,
+			Class: traffic.GetClass(ctx), Deadline: traffic.GetDeadline(ctx),
 		})
 	}
 	switch fault {
