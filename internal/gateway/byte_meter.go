@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -14,8 +16,10 @@ const (
 	chargeThresholdBytes = 1 << 20
 	// maxUnchargedBytes is what a device may store through one gateway beyond its user's quota.
 	maxUnchargedBytes = 2 * chargeThresholdBytes
-	chargeRetryDelay  = 2 * time.Second
-	maxByteMeters     = 1 << 16
+	// dailyFreeBytes is what a device may store uncharged during revocations. Refreshing 32,768 groups takes about 200 MB.
+	dailyFreeBytes   = 512 << 20
+	chargeRetryDelay = 2 * time.Second
+	maxByteMeters    = 1 << 16
 )
 
 var errByteQuota = &korvelv1.Error{
@@ -30,6 +34,7 @@ type meterKey struct{ user, deviceKey string }
 type byteMeter struct {
 	meterKey
 	unchargedBytes atomic.Int64
+	freeBytes      *rate.Limiter
 	// isExhausted means that the latest charge exceeded the quota.
 	isExhausted, isCharging atomic.Bool
 }
@@ -38,12 +43,17 @@ func (s *clientSession) getMeter() *byteMeter {
 	meter := s.meter.Load()
 	if meter == nil {
 		meter = &byteMeter{meterKey: meterKey{s.User, string(s.DeviceKey)}}
+		meter.freeBytes = rate.NewLimiter(rate.Every(24*time.Hour/dailyFreeBytes), dailyFreeBytes)
 		if previous, found, _ := s.connection.gateway.meters.PeekOrAdd(meter.meterKey, meter); found {
 			meter = previous
 		}
 		s.meter.Store(meter)
 	}
 	return meter
+}
+
+func (m *byteMeter) takeFreeBytes(byteCount int) bool {
+	return m.freeBytes.AllowN(time.Now(), byteCount)
 }
 
 func (m *byteMeter) checkQuota() *korvelv1.Error {

@@ -60,7 +60,7 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "enrol", destination: destinationOwnAccount, allowsInactive: true},
 	{name: "request_link", destination: destinationOwnAccount, allowsInactive: true},
 	{name: "get_link", destination: destinationOwnAccount, flowKind: flowcontrol.LongPoll, allowsInactive: true},
-	{name: "inner_commit", destination: destinationOwnAccount, maxBytes: linkRequestBytes, hasPriority: true},
+	{name: "inner_commit", destination: destinationOwnAccount, maxBytes: linkRequestBytes, hasPriority: true, isStored: true},
 	{name: "inner_message", destination: destinationOwnAccount, maxBytes: largeRequestBytes, isStored: true},
 	{name: "get_inner_group", destination: destinationOwnAccount, hasPriority: true},
 	{name: "sync_account", destination: destinationOwnAccount, hasPriority: true},

@@ -73,7 +73,8 @@ func (s *clientSession) forwardRequest(r request, finish func(responseBytes int)
 	if refusal != nil {
 		return refusal
 	}
-	if r.kind.isStored && flowKind != flowcontrol.Revocation {
+	// Any device can claim the priority of a first step, so only a pending revocation exempts from the quota.
+	if r.kind.isStored && (flowKind != flowcontrol.Revocation || !s.IsRefreshing() || !s.getMeter().takeFreeBytes(len(r.encoded))) {
 		call.storedBytes = len(r.encoded)
 	}
 	// Copying the request releases its frame. The caller is appended once it is authenticated.
