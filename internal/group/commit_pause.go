@@ -2,8 +2,12 @@ package group
 
 import "time"
 
-// maxCommitPause keeps a paused commit, and a sender that waits for its pause, within the router's timeout.
-const maxCommitPause = time.Second
+const (
+	// maxCommitPause is the longest round trip at which a sender is not starved.
+	maxCommitPause = 5 * time.Second
+	// maxPauseDelay keeps a sender that waits for its pause within the router's timeout.
+	maxPauseDelay = 2 * time.Second
+)
 
 type interval struct{ start, end time.Time }
 
@@ -18,7 +22,8 @@ type CommitPause struct {
 	current, next interval
 }
 
-// RequestPause returns how long a sender must wait for a pause that then lasts duration.
+// RequestPause returns how long a sender must wait for a pause that then lasts duration. If that
+// would exceed maxPauseDelay it schedules none and returns zero, and the sender asks again at its next refusal.
 func (p *CommitPause) RequestPause(duration time.Duration, now time.Time) (delay time.Duration) {
 	duration = min(duration, maxCommitPause)
 	if p.GetCommitDelay(now) >= duration {
@@ -31,6 +36,9 @@ func (p *CommitPause) RequestPause(duration time.Duration, now time.Time) (delay
 		return 0
 	}
 	delay = max(p.current.computeNextStart().Sub(now), 0)
+	if delay > maxPauseDelay {
+		return 0
+	}
 	start := now.Add(delay)
 	p.next = interval{start, start.Add(max(duration, p.next.end.Sub(p.next.start)))}
 	return delay

@@ -9,17 +9,22 @@ import (
 )
 
 func TestEveryRequestedPauseIsKeptAndCommitsHaveHalfTheTime(t *testing.T) {
-	const stepCount, maxPauseSteps = 200_000, 1000
+	const stepCount, maxPauseSteps, maxDelaySteps = 200_000, 5000, 2000
 	random, start := rand.New(rand.NewPCG(1, 2)), time.Unix(1, 0)
 	var pause group.CommitPause
 	isPromised, pausedCount := map[int]bool{}, 0
+	var pauseStart, pauseEnd int // of the latest pause that has begun
 	for step := range stepCount {
 		now := start.Add(time.Duration(step) * time.Millisecond)
 		if random.IntN(100) == 0 {
 			requested := 1 + random.IntN(1<<random.IntN(13))
 			delay := int(pause.RequestPause(time.Duration(requested)*time.Millisecond, now).Milliseconds())
-			if delay > 2*maxPauseSteps || pause.IsIdle(now) {
+			if delay > maxDelaySteps || pause.IsIdle(now) {
 				t.Fatalf("step %d: the delay is %d ms and IsIdle is %t", step, delay, pause.IsIdle(now))
+			}
+			isGranted := delay > 0 || int(pause.GetCommitDelay(now).Milliseconds()) >= min(requested, maxPauseSteps)
+			if !isGranted && 2*pauseEnd-pauseStart-step > maxDelaySteps {
+				requested = 0
 			}
 			for offset := range min(requested, maxPauseSteps) {
 				isPromised[step+delay+offset] = true
@@ -30,6 +35,10 @@ func TestEveryRequestedPauseIsKeptAndCommitsHaveHalfTheTime(t *testing.T) {
 			t.Fatalf("step %d: paused is %t, expected %t", step, isPaused, isPromised[step])
 		} else if isPaused {
 			pausedCount++
+			if !isPromised[step-1] {
+				pauseStart = step
+			}
+			pauseEnd = step + int(pause.GetCommitDelay(now).Milliseconds())
 		}
 	}
 	if pausedCount > stepCount/2+maxPauseSteps {

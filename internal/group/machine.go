@@ -131,6 +131,8 @@ func (t *transaction) applyCommand(command *grouppb.Command) error {
 		return t.applyRefuse(id, body.Refuse)
 	case *grouppb.Command_Seal:
 		t.applySeal(body.Seal)
+	case *grouppb.Command_SealBudget:
+		t.applySealBudget(id, body.SealBudget)
 	case *grouppb.Command_DepositEscrow:
 		t.applyDepositEscrow(id, body.DepositEscrow)
 	case *grouppb.Command_Restore:

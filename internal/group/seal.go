@@ -68,3 +68,10 @@ func (t *transaction) enforceMinimum(group *groupState, user string, member *gro
 	}
 	t.updateEscrowUser(group, user, member, minimum)
 }
+
+func (t *transaction) applySealBudget(id ID, command *grouppb.SealBudget) {
+	if member := t.GetMember(id, command.User); member != nil {
+		member.SealBudgetFullUnixMs = command.FullUnixMs
+		t.saveRow(memberTable.buildNameKey(id, command.User), member)
+	}
+}

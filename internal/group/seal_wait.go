@@ -5,8 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
 )
 
@@ -16,7 +15,11 @@ const (
 	// HourlySealBudget is the time in an hour for which one user's leaves may block a group's senders.
 	HourlySealBudget = time.Minute
 
-	budgetInquiryCount = int(HourlySealBudget / InquiryInterval)
+	budgetPeriodMs = int64(time.Hour / time.Millisecond)
+	// inquiryRefillMs is the time in which a budget regains one InquiryInterval.
+	inquiryRefillMs = budgetPeriodMs / int64(HourlySealBudget/InquiryInterval)
+	// maxUnstoredInquiries spares an ordinary revocation the write, and bounds what a leader change forgets.
+	maxUnstoredInquiries = 24
 	// verdictLifetime keeps a verdict about one revocation from being used for a later one.
 	verdictLifetime = 2 * time.Second
 )
@@ -29,45 +32,55 @@ type SealWait struct {
 
 	lastInquiry, lastSenderInquiry, firstSenderInquiry time.Time
 	verdicts                                           map[string]servicepb.ExpediteResponse_Verdict
-	// budgets has one token for each InquiryInterval.
-	budgets map[string]*rate.Limiter
+	// budgets has the Unix millisecond at which each user's budget is full again.
+	budgets map[string]int64
 }
 
-// StartInquiry reports whether the accounts of users should be asked now. For a sender it charges
-// their budgets, and returns the users who have none left and must be evicted.
-func (w *SealWait) StartInquiry(users []string, isSender bool, now time.Time) (overdueUsers []string, isDue bool) {
+// StartInquiry reports whether the accounts of the awaited users should be asked now.
+func (w *SealWait) StartInquiry(isSender bool, now time.Time) (isDue bool) {
 	previous := w.lastInquiry
 	if isSender {
 		previous = w.lastSenderInquiry
 	}
 	if now.Sub(previous) < InquiryInterval {
-		return nil, false
+		return false
 	}
 	if now.Sub(w.lastInquiry) >= verdictLifetime {
 		w.verdicts = nil
 	}
 	w.lastInquiry = now
 	if !isSender {
-		return nil, true
+		return true
 	}
 	if now.Sub(w.lastSenderInquiry) >= verdictLifetime {
 		w.firstSenderInquiry = now
 	}
 	w.lastSenderInquiry = now
-	return slices.DeleteFunc(slices.Clone(users), func(user string) bool { return w.chargeBudget(user, now) }), true
+	return true
 }
 
 // GetWaitTime returns for how long senders had waited without interruption at their latest inquiry.
 func (w *SealWait) GetWaitTime() time.Duration { return w.lastSenderInquiry.Sub(w.firstSenderInquiry) }
 
-func (w *SealWait) chargeBudget(user string, now time.Time) (isWithinBudget bool) {
+// ChargeBudget charges user for one inquiry of a sender. member is the user's row. command, unless it is
+// nil, updates that row, so that the next leader continues with the same budget.
+func (w *SealWait) ChargeBudget(user string, member *grouppb.Member, now time.Time) (command *grouppb.SealBudget, isExhausted bool) {
+	nowMs, storedMs := now.UnixMilli(), member.GetSealBudgetFullUnixMs()
+	if storedMs < nowMs || storedMs > nowMs+2*budgetPeriodMs { // The latter is from a wrong clock.
+		storedMs = nowMs
+	}
+	fullMs := max(w.budgets[user], storedMs) + inquiryRefillMs
+	if fullMs > nowMs+budgetPeriodMs {
+		return nil, true
+	}
 	if w.budgets == nil {
-		w.budgets = map[string]*rate.Limiter{}
+		w.budgets = map[string]int64{}
 	}
-	if w.budgets[user] == nil {
-		w.budgets[user] = rate.NewLimiter(rate.Every(time.Hour/time.Duration(budgetInquiryCount)), budgetInquiryCount)
+	w.budgets[user] = fullMs
+	if fullMs-storedMs >= maxUnstoredInquiries*inquiryRefillMs {
+		command = &grouppb.SealBudget{User: user, FullUnixMs: fullMs}
 	}
-	return w.budgets[user].AllowN(now, 1)
+	return command, false
 }
 
 // RecordVerdict takes the answer to an inquiry, after any eviction that it caused has been proposed.
@@ -91,8 +104,6 @@ func (w *SealWait) ExpectsRefresh(users []string) bool {
 
 // IsIdle reports whether w holds no state that needs to be kept.
 func (w *SealWait) IsIdle(now time.Time) bool {
-	maps.DeleteFunc(w.budgets, func(_ string, budget *rate.Limiter) bool {
-		return budget.TokensAt(now) >= float64(budgetInquiryCount)
-	})
+	maps.DeleteFunc(w.budgets, func(_ string, fullMs int64) bool { return fullMs <= now.UnixMilli() })
 	return len(w.budgets) == 0 && now.Sub(w.lastInquiry) >= verdictLifetime
 }

@@ -439,9 +439,11 @@ type Member struct {
 	Joins []*Join `protobuf:"bytes,4,rep,name=joins,proto3" json:"joins,omitempty"`
 	Spans []*Span `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
 	// As in Membership.
-	IsDelegated   bool `protobuf:"varint,6,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDelegated bool `protobuf:"varint,6,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	// When the user's budget of sealed time is full again.
+	SealBudgetFullUnixMs int64 `protobuf:"varint,7,opt,name=seal_budget_full_unix_ms,json=sealBudgetFullUnixMs,proto3" json:"seal_budget_full_unix_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -516,6 +518,66 @@ func (x *Member) GetIsDelegated() bool {
 	return false
 }
 
+func (x *Member) GetSealBudgetFullUnixMs() int64 {
+	if x != nil {
+		return x.SealBudgetFullUnixMs
+	}
+	return 0
+}
+
+// SealBudget sets Member.seal_budget_full_unix_ms.
+type SealBudget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	FullUnixMs    int64                  `protobuf:"varint,2,opt,name=full_unix_ms,json=fullUnixMs,proto3" json:"full_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealBudget) Reset() {
+	*x = SealBudget{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealBudget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealBudget) ProtoMessage() {}
+
+func (x *SealBudget) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealBudget.ProtoReflect.Descriptor instead.
+func (*SealBudget) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SealBudget) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *SealBudget) GetFullUnixMs() int64 {
+	if x != nil {
+		return x.FullUnixMs
+	}
+	return 0
+}
+
 // Join is a Welcome, creation or external commit of a member.
 type Join struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -533,7 +595,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +607,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +620,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{5}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Join) GetSequence() uint64 {
@@ -615,7 +677,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +689,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +702,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{6}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Removal) GetUser() string {
@@ -696,7 +758,7 @@ type Minimum struct {
 
 func (x *Minimum) Reset() {
 	*x = Minimum{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +770,7 @@ func (x *Minimum) String() string {
 func (*Minimum) ProtoMessage() {}
 
 func (x *Minimum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +783,7 @@ func (x *Minimum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Minimum.ProtoReflect.Descriptor instead.
 func (*Minimum) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{7}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Minimum) GetRevocationCount() uint64 {
@@ -751,7 +813,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +825,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +838,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{8}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Escrow) GetMessageKeys() []byte {
@@ -818,7 +880,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +892,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +905,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{9}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Counters) GetClock() uint32 {
@@ -902,7 +964,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +976,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +989,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{10}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -1008,7 +1070,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1082,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1095,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{11}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Commit) GetRecord() *v1.Record {
@@ -1112,7 +1174,7 @@ type RequestRemoval struct {
 
 func (x *RequestRemoval) Reset() {
 	*x = RequestRemoval{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1186,7 @@ func (x *RequestRemoval) String() string {
 func (*RequestRemoval) ProtoMessage() {}
 
 func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1199,7 @@ func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRemoval.ProtoReflect.Descriptor instead.
 func (*RequestRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{12}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RequestRemoval) GetEpoch() uint64 {
@@ -1173,7 +1235,7 @@ type Expel struct {
 
 func (x *Expel) Reset() {
 	*x = Expel{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1247,7 @@ func (x *Expel) String() string {
 func (*Expel) ProtoMessage() {}
 
 func (x *Expel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1260,7 @@ func (x *Expel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expel.ProtoReflect.Descriptor instead.
 func (*Expel) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{13}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Expel) GetEpoch() uint64 {
@@ -1234,7 +1296,7 @@ type DepositEscrow struct {
 
 func (x *DepositEscrow) Reset() {
 	*x = DepositEscrow{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1308,7 @@ func (x *DepositEscrow) String() string {
 func (*DepositEscrow) ProtoMessage() {}
 
 func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1321,7 @@ func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositEscrow.ProtoReflect.Descriptor instead.
 func (*DepositEscrow) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{14}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DepositEscrow) GetEpoch() uint64 {
@@ -1293,7 +1355,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1367,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1380,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{15}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Resolve) GetAttempts() []*servicepb.JoinAttempt {
@@ -1341,7 +1403,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1415,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1428,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{16}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Refuse) GetEpoch() uint64 {
@@ -1400,7 +1462,7 @@ type AcknowledgeReports struct {
 
 func (x *AcknowledgeReports) Reset() {
 	*x = AcknowledgeReports{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1474,7 @@ func (x *AcknowledgeReports) String() string {
 func (*AcknowledgeReports) ProtoMessage() {}
 
 func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1487,7 @@ func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeReports.ProtoReflect.Descriptor instead.
 func (*AcknowledgeReports) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{17}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcknowledgeReports) GetOutboxId() uint64 {
@@ -1446,7 +1508,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1520,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1533,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{18}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Expire) GetClock() uint32 {
@@ -1507,6 +1569,7 @@ type Command struct {
 	//	*Command_FinishRebuild
 	//	*Command_Seal
 	//	*Command_DepositEscrow
+	//	*Command_SealBudget
 	//	*Command_Expel
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -1515,7 +1578,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1590,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1603,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{19}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Command) GetGroupId() []byte {
@@ -1663,6 +1726,15 @@ func (x *Command) GetDepositEscrow() *DepositEscrow {
 	return nil
 }
 
+func (x *Command) GetSealBudget() *SealBudget {
+	if x != nil {
+		if x, ok := x.Body.(*Command_SealBudget); ok {
+			return x.SealBudget
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetExpel() *Expel {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Expel); ok {
@@ -1721,6 +1793,10 @@ type Command_DepositEscrow struct {
 	DepositEscrow *DepositEscrow `protobuf:"bytes,11,opt,name=deposit_escrow,json=depositEscrow,proto3,oneof"`
 }
 
+type Command_SealBudget struct {
+	SealBudget *SealBudget `protobuf:"bytes,50,opt,name=seal_budget,json=sealBudget,proto3,oneof"`
+}
+
 type Command_Expel struct {
 	Expel *Expel `protobuf:"bytes,41,opt,name=expel,proto3,oneof"`
 }
@@ -1746,6 +1822,8 @@ func (*Command_FinishRebuild) isCommand_Body() {}
 func (*Command_Seal) isCommand_Body() {}
 
 func (*Command_DepositEscrow) isCommand_Body() {}
+
+func (*Command_SealBudget) isCommand_Body() {}
 
 func (*Command_Expel) isCommand_Body() {}
 
@@ -1792,14 +1870,20 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"firstEpoch\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x1d\n" +
 	"\n" +
-	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\"\xf9\x01\n" +
+	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\"\xb1\x02\n" +
 	"\x06Member\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12(\n" +
 	"\x05joins\x18\x04 \x03(\v2\x12.korvel.group.JoinR\x05joins\x12(\n" +
 	"\x05spans\x18\x05 \x03(\v2\x12.korvel.group.SpanR\x05spans\x12!\n" +
-	"\fis_delegated\x18\x06 \x01(\bR\visDelegated\"\xbf\x01\n" +
+	"\fis_delegated\x18\x06 \x01(\bR\visDelegated\x126\n" +
+	"\x18seal_budget_full_unix_ms\x18\a \x01(\x03R\x14sealBudgetFullUnixMs\"B\n" +
+	"\n" +
+	"SealBudget\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12 \n" +
+	"\ffull_unix_ms\x18\x02 \x01(\x03R\n" +
+	"fullUnixMs\"\xbf\x01\n" +
 	"\x04Join\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x123\n" +
@@ -1870,7 +1954,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\toutbox_id\x18\x01 \x01(\x04R\boutboxId\"K\n" +
 	"\x06Expire\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12+\n" +
-	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\x89\x06\n" +
+	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\xc6\x06\n" +
 	"\aCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12+\n" +
 	"\x05actor\x18( \x01(\v2\x15.korvel.service.ActorR\x05actor\x12.\n" +
@@ -1885,7 +1969,9 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0efinish_rebuild\x18\x1f \x01(\x04H\x00R\rfinishRebuild\x121\n" +
 	"\x04seal\x18\n" +
 	" \x01(\v2\x1b.korvel.service.SealRequestH\x00R\x04seal\x12D\n" +
-	"\x0edeposit_escrow\x18\v \x01(\v2\x1b.korvel.group.DepositEscrowH\x00R\rdepositEscrow\x12+\n" +
+	"\x0edeposit_escrow\x18\v \x01(\v2\x1b.korvel.group.DepositEscrowH\x00R\rdepositEscrow\x12;\n" +
+	"\vseal_budget\x182 \x01(\v2\x18.korvel.group.SealBudgetH\x00R\n" +
+	"sealBudget\x12+\n" +
 	"\x05expel\x18) \x01(\v2\x13.korvel.group.ExpelH\x00R\x05expelB\x06\n" +
 	"\x04bodyB.Z,korvel.example/korvel/internal/group/grouppbb\x06proto3"
 
@@ -1901,70 +1987,72 @@ func file_internal_group_grouppb_group_proto_rawDescGZIP() []byte {
 	return file_internal_group_grouppb_group_proto_rawDescData
 }
 
-var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*Group)(nil),                  // 0: korvel.group.Group
 	(*Rebuild)(nil),                // 1: korvel.group.Rebuild
 	(*Epoch)(nil),                  // 2: korvel.group.Epoch
 	(*Span)(nil),                   // 3: korvel.group.Span
 	(*Member)(nil),                 // 4: korvel.group.Member
-	(*Join)(nil),                   // 5: korvel.group.Join
-	(*Removal)(nil),                // 6: korvel.group.Removal
-	(*Minimum)(nil),                // 7: korvel.group.Minimum
-	(*Escrow)(nil),                 // 8: korvel.group.Escrow
-	(*Counters)(nil),               // 9: korvel.group.Counters
-	(*MemberChange)(nil),           // 10: korvel.group.MemberChange
-	(*Commit)(nil),                 // 11: korvel.group.Commit
-	(*RequestRemoval)(nil),         // 12: korvel.group.RequestRemoval
-	(*Expel)(nil),                  // 13: korvel.group.Expel
-	(*DepositEscrow)(nil),          // 14: korvel.group.DepositEscrow
-	(*Resolve)(nil),                // 15: korvel.group.Resolve
-	(*Refuse)(nil),                 // 16: korvel.group.Refuse
-	(*AcknowledgeReports)(nil),     // 17: korvel.group.AcknowledgeReports
-	(*Expire)(nil),                 // 18: korvel.group.Expire
-	(*Command)(nil),                // 19: korvel.group.Command
-	(v1.Membership_State)(0),       // 20: korvel.v1.Membership.State
-	(v1.GetJoinResponse_Kind)(0),   // 21: korvel.v1.GetJoinResponse.Kind
-	(*v1.Record)(nil),              // 22: korvel.v1.Record
-	(*servicepb.JoinAttempt)(nil),  // 23: korvel.service.JoinAttempt
-	(*servicepb.Actor)(nil),        // 24: korvel.service.Actor
-	(*v1.CancelRejoinRequest)(nil), // 25: korvel.v1.CancelRejoinRequest
-	(*servicepb.RestoreStep)(nil),  // 26: korvel.service.RestoreStep
-	(*servicepb.SealRequest)(nil),  // 27: korvel.service.SealRequest
+	(*SealBudget)(nil),             // 5: korvel.group.SealBudget
+	(*Join)(nil),                   // 6: korvel.group.Join
+	(*Removal)(nil),                // 7: korvel.group.Removal
+	(*Minimum)(nil),                // 8: korvel.group.Minimum
+	(*Escrow)(nil),                 // 9: korvel.group.Escrow
+	(*Counters)(nil),               // 10: korvel.group.Counters
+	(*MemberChange)(nil),           // 11: korvel.group.MemberChange
+	(*Commit)(nil),                 // 12: korvel.group.Commit
+	(*RequestRemoval)(nil),         // 13: korvel.group.RequestRemoval
+	(*Expel)(nil),                  // 14: korvel.group.Expel
+	(*DepositEscrow)(nil),          // 15: korvel.group.DepositEscrow
+	(*Resolve)(nil),                // 16: korvel.group.Resolve
+	(*Refuse)(nil),                 // 17: korvel.group.Refuse
+	(*AcknowledgeReports)(nil),     // 18: korvel.group.AcknowledgeReports
+	(*Expire)(nil),                 // 19: korvel.group.Expire
+	(*Command)(nil),                // 20: korvel.group.Command
+	(v1.Membership_State)(0),       // 21: korvel.v1.Membership.State
+	(v1.GetJoinResponse_Kind)(0),   // 22: korvel.v1.GetJoinResponse.Kind
+	(*v1.Record)(nil),              // 23: korvel.v1.Record
+	(*servicepb.JoinAttempt)(nil),  // 24: korvel.service.JoinAttempt
+	(*servicepb.Actor)(nil),        // 25: korvel.service.Actor
+	(*v1.CancelRejoinRequest)(nil), // 26: korvel.v1.CancelRejoinRequest
+	(*servicepb.RestoreStep)(nil),  // 27: korvel.service.RestoreStep
+	(*servicepb.SealRequest)(nil),  // 28: korvel.service.SealRequest
 }
 var file_internal_group_grouppb_group_proto_depIdxs = []int32{
 	1,  // 0: korvel.group.Group.rebuild:type_name -> korvel.group.Rebuild
-	20, // 1: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
-	5,  // 2: korvel.group.Member.joins:type_name -> korvel.group.Join
+	21, // 1: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
+	6,  // 2: korvel.group.Member.joins:type_name -> korvel.group.Join
 	3,  // 3: korvel.group.Member.spans:type_name -> korvel.group.Span
-	21, // 4: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	20, // 5: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
-	21, // 6: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	22, // 7: korvel.group.Commit.record:type_name -> korvel.v1.Record
+	22, // 4: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	21, // 5: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
+	22, // 6: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	23, // 7: korvel.group.Commit.record:type_name -> korvel.v1.Record
 	2,  // 8: korvel.group.Commit.next:type_name -> korvel.group.Epoch
-	10, // 9: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
-	6,  // 10: korvel.group.Commit.removals:type_name -> korvel.group.Removal
-	6,  // 11: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
-	6,  // 12: korvel.group.Expel.removals:type_name -> korvel.group.Removal
-	8,  // 13: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
-	23, // 14: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	24, // 15: korvel.group.Command.actor:type_name -> korvel.service.Actor
-	11, // 16: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	12, // 17: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	25, // 18: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	15, // 19: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	16, // 20: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	17, // 21: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	18, // 22: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	26, // 23: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
-	27, // 24: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
-	14, // 25: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
-	13, // 26: korvel.group.Command.expel:type_name -> korvel.group.Expel
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	11, // 9: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
+	7,  // 10: korvel.group.Commit.removals:type_name -> korvel.group.Removal
+	7,  // 11: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
+	7,  // 12: korvel.group.Expel.removals:type_name -> korvel.group.Removal
+	9,  // 13: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
+	24, // 14: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	25, // 15: korvel.group.Command.actor:type_name -> korvel.service.Actor
+	12, // 16: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	13, // 17: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
+	26, // 18: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	16, // 19: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	17, // 20: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	18, // 21: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	19, // 22: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	27, // 23: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	28, // 24: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	15, // 25: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	5,  // 26: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
+	14, // 27: korvel.group.Command.expel:type_name -> korvel.group.Expel
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_group_grouppb_group_proto_init() }
@@ -1972,7 +2060,7 @@ func file_internal_group_grouppb_group_proto_init() {
 	if File_internal_group_grouppb_group_proto != nil {
 		return
 	}
-	file_internal_group_grouppb_group_proto_msgTypes[19].OneofWrappers = []any{
+	file_internal_group_grouppb_group_proto_msgTypes[20].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_RequestRemoval)(nil),
 		(*Command_CancelRejoin)(nil),
@@ -1984,6 +2072,7 @@ func file_internal_group_grouppb_group_proto_init() {
 		(*Command_FinishRebuild)(nil),
 		(*Command_Seal)(nil),
 		(*Command_DepositEscrow)(nil),
+		(*Command_SealBudget)(nil),
 		(*Command_Expel)(nil),
 	}
 	type x struct{}
@@ -1992,7 +2081,7 @@ func file_internal_group_grouppb_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_group_grouppb_group_proto_rawDesc), len(file_internal_group_grouppb_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -125,7 +125,7 @@ func (c *handshakeCall) tryCommit() error {
 		return err
 	})
 	c.readLockCount++ // This request's own acquisition changed nothing.
-	c.yieldToSenders()
+	err = cmp.Or(err, c.yieldToSenders())
 	// A commit that has lost its epoch meanwhile, or that a copy has applied, is answered as such.
 	if err := cmp.Or(c.checkTurn(), err); err != nil {
 		return err
@@ -307,7 +307,7 @@ func (c *call) createGroup(request *korvelv1.CreateGroupRequest) (*korvelv1.Comm
 		return nil, err
 	}
 	var admission *group.Admission
-	err := c.ordinaryWorkers.runTask(func() error {
+	err := c.ordinaryWorkers.runTaskBefore(c.deadline, func() error {
 		return c.readSnapshot(func(view *group.View) (err error) {
 			admission, err = c.admitter.AdmitCreation(c.id, c.caller.User, request, view.GetClock())
 			return err

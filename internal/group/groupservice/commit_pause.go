@@ -3,6 +3,7 @@ package groupservice
 import (
 	"time"
 
+	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/shard"
 )
 
@@ -14,12 +15,19 @@ func (c *call) pauseCommits(duration time.Duration) {
 	c.sleepUnlocked(coordinator, coordinator.pause.RequestPause(duration, time.Now()))
 }
 
-// yieldToSenders waits out at most one pause. A commit that is part of a revocation does not wait.
-func (c *handshakeCall) yieldToSenders() {
+// yieldToSenders waits out at most one pause, and returns group.ErrConflict if that outlasts maxWaitTime.
+// A commit that is part of a revocation does not wait.
+func (c *handshakeCall) yieldToSenders() error {
 	delay := c.coordinator.pause.GetCommitDelay(time.Now())
-	if delay > 0 && c.admission != nil && len(c.removals) == 0 && !c.isUrgent() {
-		c.sleepUnlocked(c.coordinator, delay)
+	if delay == 0 || c.admission == nil || len(c.removals) > 0 || c.isUrgent() {
+		return nil
 	}
+	c.sleepUnlocked(c.coordinator, min(delay, maxWaitTime))
+	if delay > maxWaitTime {
+		c.ordinaryTurn = &group.Turn{} // The request has waited enough.
+		return group.ErrConflict
+	}
+	return nil
 }
 
 func (c *call) sleepUnlocked(coordinator *coordinator, duration time.Duration) {

@@ -84,8 +84,8 @@ func (c *call) waitForRefreshes(coordinator *coordinator, timeout time.Duration,
 			return state, err
 		}
 		now := time.Now()
-		if overdueUsers, isDue := coordinator.sealWait.StartInquiry(state.awaitedUsers, isSender, now); isDue {
-			c.startInquiry(state.awaitedUsers, overdueUsers, isSender, coordinator.sealWait.GetWaitTime())
+		if coordinator.sealWait.StartInquiry(isSender, now) {
+			c.startInquiry(state.awaitedUsers, isSender, coordinator.sealWait.GetWaitTime())
 		}
 		if !now.Before(deadline) || c.ctx.Err() != nil || !isSender && !coordinator.sealWait.ExpectsRefresh(state.awaitedUsers) {
 			return state, nil
@@ -97,7 +97,7 @@ func (c *call) waitForRefreshes(coordinator *coordinator, timeout time.Duration,
 }
 
 // startInquiry calls each account shard in a goroutine of its own, so that an unavailable one delays no other.
-func (c *call) startInquiry(users, overdueUsers []string, mayEvict bool, waitTime time.Duration) {
+func (c *call) startInquiry(users []string, mayEvict bool, waitTime time.Duration) {
 	ctx := c.replica.LeaderContext() // The calls outlive the request.
 	if ctx == nil {
 		return
@@ -108,11 +108,11 @@ func (c *call) startInquiry(users, overdueUsers []string, mayEvict bool, waitTim
 		batches[destination] = append(batches[destination], user)
 	}
 	for destination, batch := range batches {
-		go background.expediteRefreshes(destination, batch, overdueUsers, mayEvict, waitTime)
+		go background.expediteRefreshes(destination, batch, mayEvict, waitTime)
 	}
 }
 
-func (c *call) expediteRefreshes(destination shard.ID, users, overdueUsers []string, mayEvict bool, waitTime time.Duration) {
+func (c *call) expediteRefreshes(destination shard.ID, users []string, mayEvict bool, waitTime time.Duration) {
 	ctx, cancel := context.WithTimeout(c.ctx, inquiryTimeout)
 	defer cancel()
 	request := &servicepb.ExpediteRequest{GroupId: c.id[:], Users: users, WaitedMs: waitTime.Milliseconds()}
@@ -123,7 +123,7 @@ func (c *call) expediteRefreshes(destination shard.ID, users, overdueUsers []str
 	verdicts := make([]servicepb.ExpediteResponse_Verdict, len(users))
 	copy(verdicts, response.GetVerdicts())
 	for index, user := range users {
-		if mayEvict && verdicts[index] == servicepb.ExpediteResponse_EVICT || slices.Contains(overdueUsers, user) {
+		if mayEvict && (verdicts[index] == servicepb.ExpediteResponse_EVICT || c.chargeSealBudget(user)) {
 			if err := c.evictStaleLeaf(user); err != nil { // The next inquiry repeats it.
 				c.config.Logger.Debug("early eviction not proposed", "shard", c.replica.ShardID(), "error", err)
 			}
@@ -134,6 +134,18 @@ func (c *call) expediteRefreshes(destination shard.ID, users, overdueUsers []str
 	for index, user := range users {
 		coordinator.sealWait.RecordVerdict(user, verdicts[index])
 	}
+}
+
+// chargeSealBudget ignores errors of the shard, because the next inquiry repeats both the read and the write.
+func (c *call) chargeSealBudget(user string) (isExhausted bool) {
+	member, _, _ := c.readRemoval(user)
+	coordinator, unlock := c.coordinators.lockGroup(c.id)
+	budget, isExhausted := coordinator.sealWait.ChargeBudget(user, member, time.Now())
+	unlock()
+	if budget != nil {
+		_, _ = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: &grouppb.Command_SealBudget{SealBudget: budget}})
+	}
+	return isExhausted
 }
 
 func (c *call) evictStaleLeaf(user string) error {

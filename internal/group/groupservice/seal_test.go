@@ -190,3 +190,17 @@ func TestSealedTimeHasAnHourlyBudget(t *testing.T) {
 		}
 	})
 }
+
+func TestSealedTimeBudgetSurvivesALeaderChange(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		f.accounts.verdict = servicepb.ExpediteResponse_REFRESHING
+		f.sealMember(f.members[1], 1)
+		f.awaitEviction(f.members[0])
+		f.refreshMember(f.members[1], 1)
+		f.cluster.ChangeLeader(groupShard)
+		f.sealMember(f.members[1], 2)
+		if waitTime := f.awaitEviction(f.members[0]); waitTime > 7*time.Second {
+			f.Fatalf("the second revocation blocked the sender for %v, expected at most 7s", waitTime)
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -57,18 +58,19 @@ type messageCall struct {
 	isDelayed     bool
 	canEscrow     bool
 	commitPause   time.Duration
+	deadline      traffic.Deadline
 	command       []byte
 	reply         replyFunc
 }
 
 // sendMessage usually proposes a message without reading the store or starting a goroutine.
-func (s *service) sendMessage(ctx context.Context, id group.ID, buffer *sendBuffer, reply replyFunc) {
+func (s *service) sendMessage(ctx context.Context, id group.ID, buffer *sendBuffer, deadline traffic.Deadline, reply replyFunc) {
 	user, request := buffer.input.Caller.User, buffer.input.Request.GetSend()
 	command, err := group.EncodeMessage(id, user, request)
 	c := &messageCall{
 		service: s, ctx: ctx, id: id, user: user, afterSequence: request.AfterSequence, canEscrow: request.CanEscrow,
 		commitPause: time.Duration(request.CommitPauseMs) * time.Millisecond, command: command, reply: reply,
-		isDelayed: buffer.input.Caller.IsDelayed,
+		isDelayed: buffer.input.Caller.IsDelayed, deadline: deadline,
 	}
 	sendBuffers.Put(buffer)
 	switch {
@@ -133,7 +135,7 @@ func (c *messageCall) searchForCopy() {
 }
 
 func (c *messageCall) scanSnapshot(read func(*group.View) error) error {
-	return c.scanWorkers.runTask(func() error { return c.readSnapshot(read) })
+	return c.scanWorkers.runTaskBefore(c.deadline, func() error { return c.readSnapshot(read) })
 }
 
 func (c *messageCall) finishSearch(copySequence uint64, err error) {

@@ -197,7 +197,7 @@ func (s *service) serveDevice(request shard.Request) {
 	case err != nil:
 		reply.sendResponse(servicepb.NewErrorResponse(err), nil)
 	case input.Request.GetSend() != nil:
-		s.sendMessage(ctx, id, buffer, reply)
+		s.sendMessage(ctx, id, buffer, request.Deadline, reply)
 	default:
 		c := &call{service: s, ctx: ctx, id: id, caller: input.Caller, deadline: request.Deadline}
 		if fetch := input.Request.GetFetch(); fetch != nil && !fetch.UseReplayLimit {

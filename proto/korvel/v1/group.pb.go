@@ -1082,7 +1082,7 @@ type SendRequest struct {
 	// it for an earlier copy of message and for a duplicate generation_id.
 	AfterSequence uint64 `protobuf:"varint,4,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	// If the epoch has ended, the refusal comes at the start of a pause of the group's ordinary commits,
-	// which lasts this long, up to 1 s. A sender sets it after a first WRONG_EPOCH.
+	// which lasts this long, up to 5 s. A sender sets it after a first WRONG_EPOCH.
 	CommitPauseMs uint32 `protobuf:"varint,5,opt,name=commit_pause_ms,json=commitPauseMs,proto3" json:"commit_pause_ms,omitempty"`
 	// The sender handles ESCROW_REQUIRED. Otherwise evicted users may be unable to read message.
 	CanEscrow     bool `protobuf:"varint,10,opt,name=can_escrow,json=canEscrow,proto3" json:"can_escrow,omitempty"`
