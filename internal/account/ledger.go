@@ -28,8 +28,11 @@ func selectLedgerCommand(command *accountpb.Command) *accountpb.Command {
 	case *accountpb.Command_Upload:
 		// With a last-resort KeyPackage, restored groups can be rebuilt while the user is offline.
 		entries := body.Upload.Entries
-		if index := slices.IndexFunc(entries, func(entry *accountpb.Upload_Entry) bool { return entry.Row.LastResort }); index >= 0 {
-			upload := &accountpb.Upload{Upload: body.Upload.Upload, RevocationCount: body.Upload.RevocationCount, Entries: entries[index : index+1]}
+		index := slices.IndexFunc(entries, func(entry *accountpb.Upload_Entry) bool { return entry.Row.LastResort })
+		if index >= 0 {
+			upload := &accountpb.Upload{
+				Upload: body.Upload.Upload, RevocationCount: body.Upload.RevocationCount, Entries: entries[index : index+1],
+			}
 			reduced.Body = &accountpb.Command_Upload{Upload: upload}
 			return reduced
 		}
@@ -62,7 +65,9 @@ func (e *editor) appendToLedger(command *accountpb.Command) {
 // access, no device keeps it.
 func (t *transaction) replayEntry(entry *accountpb.Replay) {
 	if command := entry.Command; command != nil {
-		replay := &transaction{store: t.store, unixMs: command.UnixMs, caller: command.Caller, editors: map[string]*editor{}, isReplay: true}
+		replay := &transaction{
+			store: t.store, unixMs: command.UnixMs, caller: command.Caller, editors: map[string]*editor{}, isReplay: true,
+		}
 		if command.GetRequestLink() != nil {
 			replay.editAccount(entry.User).cancelOtherLinkRequests(entry.Outcome.LinkingKeys)
 		}
@@ -75,7 +80,8 @@ func (t *transaction) replayEntry(entry *accountpb.Replay) {
 	if entry.Outcome.Deactivated && !e.Deactivated {
 		e.Deactivated, e.isModified = true, true
 	}
-	if e.RevocationCount != entry.Outcome.RevocationCount || !slices.EqualFunc(e.ActiveKeys, entry.Outcome.ActiveKeys, bytes.Equal) {
+	if e.RevocationCount != entry.Outcome.RevocationCount ||
+		!slices.EqualFunc(e.ActiveKeys, entry.Outcome.ActiveKeys, bytes.Equal) {
 		e.revokeUnverifiedDevices()
 	}
 	e.setBinding(entry.Outcome.Binding)

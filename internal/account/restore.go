@@ -155,9 +155,12 @@ func (e *editor) restoreIndex(step *servicepb.RestoreStep) {
 	start := korvelv1.ComputeIncarnationStart(step.Incarnation)
 	for _, row := range rows {
 		entry := row.Membership
-		isUnreported := step.IsGroupShardRolledBack[servicepb.LocateGroup(layout, entry.GroupId).Index()] && entry.Sequence < start
+		isUnreported := step.IsGroupShardRolledBack[servicepb.LocateGroup(layout, entry.GroupId).Index()] &&
+			entry.Sequence < start
 		if isUnreported && entry.State != korvelv1.Membership_REMOVED {
-			e.replaceMembership(row, &korvelv1.Membership{GroupId: entry.GroupId, State: korvelv1.Membership_REMOVED, Sequence: start}, nil)
+			e.replaceMembership(row, &korvelv1.Membership{
+				GroupId: entry.GroupId, State: korvelv1.Membership_REMOVED, Sequence: start,
+			}, nil)
 		} else if row.Version < e.getRollbackStart() {
 			e.replaceMembership(row, entry.CloneVT(), nil)
 		}
@@ -205,7 +208,9 @@ func (e *editor) reopenRevocations() {
 			status.ReopenedIncarnation = e.editShardState().Incarnation
 		}
 	}
-	slices.SortFunc(e.Revocations, func(a, b *korvelv1.RevocationStatus) int { return cmp.Compare(a.RevocationCount, b.RevocationCount) })
+	slices.SortFunc(e.Revocations, func(a, b *korvelv1.RevocationStatus) int {
+		return cmp.Compare(a.RevocationCount, b.RevocationCount)
+	})
 	e.EvictionCount, e.ReopenedUnixMs, e.change.HasRevocation = 0, e.unixMs, true
 	e.markVisibleChange()
 }

@@ -58,13 +58,16 @@ func TestRestoreIssuesNoGenerationOrKeyPackageAgain(t *testing.T) {
 
 	f.requireCode(f.reserveGeneration(), korvelv1.Error_GENERATIONS_EXHAUSTED)
 	f.requireCode(f.uploadKeyPackages(0, "lost"), korvelv1.Error_STALE_CREDENTIAL)
-	requireEqual(t, "the claimed package", string(f.requireSuccess(f.claimKeyPackage("second")).Claim.KeyPackage), lastResortRef)
+	requireEqual(t, "the claimed package",
+		string(f.requireSuccess(f.claimKeyPackage("second")).Claim.KeyPackage), lastResortRef)
 }
 
 func TestRestoreRepeatsADeactivation(t *testing.T) {
 	f := newFixture(t)
 	backup := f.store.Clone()
-	f.requireSuccess(f.applyCommand("", &accountpb.Command{Body: &accountpb.Command_Deactivate{Deactivate: &accountpb.Deactivate{}}}))
+	f.requireSuccess(f.applyCommand("", &accountpb.Command{
+		Body: &accountpb.Command_Deactivate{Deactivate: &accountpb.Deactivate{}},
+	}))
 	f.restoreBackup(backup, 0)
 	f.requireCode(f.requestLink("watch", 3), korvelv1.Error_ACCOUNT_DEACTIVATED)
 	requireEqual(t, "the revocation count", f.getAccount().RevocationCount, 3)
@@ -98,7 +101,9 @@ func TestLogIsTrimmedByCountAcrossARestore(t *testing.T) {
 	requireEqual(t, "previous_sequence", records[3].PreviousSequence, 3)
 	for index := range maxLogRecords {
 		body := &accountpb.Command_InnerMessage{InnerMessage: &korvelv1.InnerMessageRequest{Message: fmt.Append(nil, index)}}
-		f.requireSuccess(Apply(f.store, &accountpb.Command{Caller: &servicepb.Caller{User: testUser, DeviceKey: []byte("phone")}, Body: body}))
+		f.requireSuccess(Apply(f.store, &accountpb.Command{
+			Caller: &servicepb.Caller{User: testUser, DeviceKey: []byte("phone")}, Body: body,
+		}))
 	}
 	requireEqual(t, "the number of records", len(listRecords()), maxLogRecords)
 	requireEqual(t, "skipped_sequence_count", f.getAccount().SkippedSequenceCount, 0)

@@ -13,8 +13,9 @@ import (
 )
 
 var (
-	errLostRevocation = fmt.Errorf("%w: a restore has lost a revocation that this device has seen; recover the account", ErrRevoked)
-	errLostDevice     = fmt.Errorf("%w: a restore has lost this device's enrolment or link", ErrRevoked)
+	errLostRevocation = fmt.Errorf("%w: a restore has lost a revocation that this device has seen; recover the account",
+		ErrRevoked)
+	errLostDevice = fmt.Errorf("%w: a restore has lost this device's enrolment or link", ErrRevoked)
 )
 
 // isNextRecord reports whether the log has no record between the cursor, which may be a lost one, and record.
@@ -61,7 +62,8 @@ func (a *account) verifyIncarnation(ctx context.Context, sequence uint64) error 
 	defer a.operationMutex.unlock()
 	for isAccepted := false; !readLocked(a, isCertified); {
 		if isAccepted {
-			return fmt.Errorf("%w: sequence %d is from a restore that the issuer has not certified", errInvalidResponse, sequence)
+			return fmt.Errorf("%w: sequence %d is from a restore that the issuer has not certified",
+				errInvalidResponse, sequence)
 		}
 		err := a.ensureCredential(ctx)
 		if err == nil && !readLocked(a, isCertified) {
@@ -86,7 +88,8 @@ func (c *accountChange) endLostMemberships(version uint64) {
 		switch view := g.getView(); {
 		case view.membership == nil && view.status == statusActive:
 			c.device.scheduleTask(&task{}, g.verifyUnindexedMembership)
-		case view.membership != nil && view.membership.Incarnation < incarnation && view.membership.State != korvelv1.Membership_REMOVED:
+		case view.membership != nil && view.membership.Incarnation < incarnation &&
+			view.membership.State != korvelv1.Membership_REMOVED:
 			c.applyMembership(g.buildLostMembership())
 		}
 	}

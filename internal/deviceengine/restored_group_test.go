@@ -16,7 +16,8 @@ func TestQueuedRecordOfALostIncarnationDoesNotBlockTheLog(t *testing.T) {
 		g.queue = nil
 		g.enqueue(0, []*korvelv1.Record{lost, restore}, math.MaxInt)
 		if records := g.getApplicableRecords(); len(records) != expectedCount || expectedCount > 0 && records[0] != restore {
-			t.Errorf("with previous_sequence %d the applicable records are %v, expected %d RESTORE record", previousSequence, records, expectedCount)
+			t.Errorf("with previous_sequence %d the applicable records are %v, expected %d RESTORE record",
+				previousSequence, records, expectedCount)
 		}
 	}
 }

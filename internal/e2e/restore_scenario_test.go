@@ -133,7 +133,9 @@ func (s *restoreScenario) requireFence() {
 	}
 }
 
-func (s *restoreScenario) sendMessages(sender *fixture.Device, group deviceengine.GroupID, label string, count int) (texts []string) {
+func (s *restoreScenario) sendMessages(
+	sender *fixture.Device, group deviceengine.GroupID, label string, count int,
+) (texts []string) {
 	s.t.Helper()
 	for index := range count {
 		texts = append(texts, fmt.Sprintf("%s %d from %s in %s", label, index, sender.Config.Name, group))
@@ -143,7 +145,9 @@ func (s *restoreScenario) sendMessages(sender *fixture.Device, group deviceengin
 }
 
 // waitForMatch returns the first event of d, past or future, that matches. No call is made on d but Receive.
-func (s *restoreScenario) waitForMatch(d *fixture.Device, description string, matches func(deviceengine.Event) bool) deviceengine.Event {
+func (s *restoreScenario) waitForMatch(
+	d *fixture.Device, description string, matches func(deviceengine.Event) bool,
+) deviceengine.Event {
 	s.t.Helper()
 	for {
 		if index := slices.IndexFunc(s.events[d], matches); index >= 0 {
@@ -162,7 +166,9 @@ func (s *restoreScenario) waitForMatch(d *fixture.Device, description string, ma
 	}
 }
 
-func (s *restoreScenario) waitForKind(d *fixture.Device, group deviceengine.GroupID, kind deviceengine.EventKind) deviceengine.Event {
+func (s *restoreScenario) waitForKind(
+	d *fixture.Device, group deviceengine.GroupID, kind deviceengine.EventKind,
+) deviceengine.Event {
 	s.t.Helper()
 	return s.waitForMatch(d, fmt.Sprintf("%s in %s", kind, group), func(event deviceengine.Event) bool {
 		return event.Group == group && event.Kind == kind
@@ -195,7 +201,8 @@ func (s *restoreScenario) verifyConvergence(group deviceengine.GroupID, devices 
 			} else if state.Epoch != first.Epoch || state.NeedsResync || first.NeedsResync {
 				return false
 			} else if !bytes.Equal(state.EpochAuthenticator, first.EpochAuthenticator) {
-				s.t.Fatalf("%s and %s have different authenticators in epoch %d", devices[0].Config.Name, d.Config.Name, state.Epoch)
+				s.t.Fatalf("%s and %s have different authenticators in epoch %d",
+					devices[0].Config.Name, d.Config.Name, state.Epoch)
 			}
 		}
 		return true

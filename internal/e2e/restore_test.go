@@ -70,7 +70,9 @@ func TestRollbackReversesNoRevocationOrRemoval(t *testing.T) {
 		s.colleague.Connect()
 		phone.Connect()
 		s.waitForTexts(later, phone, s.colleague)
-		lastKept := s.waitForMatch(phone, kept[1], func(event deviceengine.Event) bool { return string(event.Plaintext) == kept[1] })
+		lastKept := s.waitForMatch(phone, kept[1], func(event deviceengine.Event) bool {
+			return string(event.Plaintext) == kept[1]
+		})
 		if event := s.waitForKind(phone, group, deviceengine.EventRestored); event.LastSequence != lastKept.Sequence {
 			s.t.Fatalf("the event is %+v, expected LastSequence %d", event, lastKept.Sequence)
 		}
@@ -149,7 +151,9 @@ func (s *restoreScenario) copyLedgers() *ledger.Store {
 	store, err := ledger.OpenStore(s.t.TempDir(), 0)
 	s.requireNoError(err)
 	s.t.Cleanup(func() { s.requireNoError(store.Close()) })
-	s.requireNoError(s.Cluster.RunAsOperator(s.ctx, func(client *cluster.Node) error { return restore.CopyLedgers(s.ctx, client, store) }))
+	s.requireNoError(s.Cluster.RunAsOperator(s.ctx, func(client *cluster.Node) error {
+		return restore.CopyLedgers(s.ctx, client, store)
+	}))
 	return store
 }
 
@@ -362,7 +366,9 @@ func TestRestoreWithRebuiltLedgers(t *testing.T) {
 		s.requireNoError(s.Cluster.RunAsOperator(s.ctx, func(client *cluster.Node) error {
 			sources := []ledger.Source{ledger.NodeSource{Router: client.Router(), NodeID: n.ID}}
 			for _, id := range client.Router().Layout().ListShards(shard.KindAccount, shard.KindGroup) {
-				s.waitUntil("the node has a copy again", func() bool { return ledger.FindCopies(s.ctx, id, sources).GetNewestHead() != nil })
+				s.waitUntil("the node has a copy again", func() bool {
+					return ledger.FindCopies(s.ctx, id, sources).GetNewestHead() != nil
+				})
 			}
 			return nil
 		}))
@@ -435,5 +441,25 @@ func TestRestoreWithATrustedLedgerThatLacksARemoval(t *testing.T) {
 	})
 	if members, _ := phone.ListMembers(group); len(members) != 3 || slices.Contains(members, removed.User()) {
 		t.Fatalf("the members are %v, expected all but %s", members, removed.User())
+	}
+}
+
+// The rebuild of 1,000 leaves takes several commits.
+func TestRestoreOfALargeGroupWithOfflineMembers(t *testing.T) {
+	s := newRestoreScenario(t)
+	members, users := s.enrolUsers(selectSize(1000, 100))
+	for _, member := range members {
+		member.Disconnect()
+	}
+	s.createGroups(1, users...)
+	rollBack := s.createBackup()
+	s.sendMessages(s.colleague, s.groups[0], "lost", 2)
+	rollBack()
+	s.resumeShards(restore.Options{})
+
+	later := s.sendMessages(s.colleague, s.groups[0], "later", 1)
+	for sample := range slices.Chunk(members, 50) {
+		sample[0].Connect()
+		s.waitForTexts(later, sample[0])
 	}
 }

@@ -37,7 +37,9 @@ func (t *transaction) applyRestoreStep(step *servicepb.RestoreStep) {
 	t.result.Restore = result
 	switch step.Kind {
 	case servicepb.RestoreStep_APPLY_REMOVALS:
-		applied := slices.DeleteFunc(step.Reports, func(report *servicepb.MembershipReport) bool { return !t.repeatRemoval(report) })
+		applied := slices.DeleteFunc(step.Reports, func(report *servicepb.MembershipReport) bool {
+			return !t.repeatRemoval(report)
+		})
 		t.logRepeatedRemovals(step.Change, applied)
 		if step.Incarnation != 0 { // An entry of the ledger has none.
 			t.recordRemovals(applied)
@@ -84,13 +86,16 @@ func (v *View) visitGroups(cursor []byte, visit func(ID) (rowCount int)) (nextCu
 func (t *transaction) repeatRemoval(report *servicepb.MembershipReport) (isApplied bool) {
 	id, _ := ParseID(report.Membership.GetGroupId()) // The service has built the report.
 	group, member := t.loadGroup(id), t.GetMember(id, report.User)
-	if group == nil || member == nil || member.State == korvelv1.Membership_REMOVED || member.Sequence > report.Membership.Sequence {
+	if group == nil || member == nil || member.State == korvelv1.Membership_REMOVED ||
+		member.Sequence > report.Membership.Sequence {
 		return false
 	}
 	if member.State == korvelv1.Membership_MEMBER {
 		group.Rebuild = &grouppb.Rebuild{RemovedUsers: append(slices.Clip(group.Rebuild.GetRemovedUsers()), report.User)}
 	}
-	t.changeMember(group, &grouppb.MemberChange{User: report.User, State: korvelv1.Membership_REMOVED, RevocationCount: member.RevocationCount})
+	t.changeMember(group, &grouppb.MemberChange{
+		User: report.User, State: korvelv1.Membership_REMOVED, RevocationCount: member.RevocationCount,
+	})
 	t.saveGroup(group)
 	return true
 }
@@ -101,10 +106,12 @@ func (t *transaction) restoreGroup(group *groupState, start uint64) {
 		return
 	}
 	group.Rebuild = &grouppb.Rebuild{RestoreSequence: start, Epoch: group.Epoch, RemovedUsers: group.Rebuild.GetRemovedUsers()}
-	body, err := (&korvelv1.Restore{PreviousSequence: group.head, HasRemovedLeaves: len(group.Rebuild.RemovedUsers) > 0}).MarshalVT()
+	restore := &korvelv1.Restore{PreviousSequence: group.head, HasRemovedLeaves: len(group.Rebuild.RemovedUsers) > 0}
+	body, err := restore.MarshalVT()
 	t.recordError(err)
 	group.head, group.fingerprints = start-1, group.fingerprints[:0]
-	t.appendEncodedRecord(group, appendRecord(nil, &korvelv1.Record{Kind: korvelv1.Record_RESTORE, Epoch: group.Epoch, Body: body}, nil, nil), 0)
+	record := &korvelv1.Record{Kind: korvelv1.Record_RESTORE, Epoch: group.Epoch, Body: body}
+	t.appendEncodedRecord(group, appendRecord(nil, record, nil, nil), 0)
 	t.saveGroup(group)
 }
 
@@ -134,7 +141,8 @@ func (g *groupState) excludeRemovedUsers(commit *grouppb.Commit) error {
 		if index := slices.Index(remaining, change.User); index < 0 {
 			continue
 		} else if change.State == korvelv1.Membership_MEMBER {
-			refusal := korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "user %q was removed before the group was restored", change.User)
+			refusal := korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "user %q was removed before the group was restored",
+				change.User)
 			refusal.User = change.User
 			return refusal
 		} else {
@@ -162,6 +170,7 @@ func (t *transaction) applyFinishRebuild(id ID, restoreSequence uint64) error {
 }
 
 func newRebuildError(rebuild *grouppb.Rebuild) error {
-	return korvelv1.Errorf(korvelv1.Error_REBUILD_REQUIRED, "the group was restored to epoch %d and is not rebuilt; %d removed users have a leaf",
+	return korvelv1.Errorf(korvelv1.Error_REBUILD_REQUIRED,
+		"the group was restored to epoch %d and is not rebuilt; %d removed users have a leaf",
 		rebuild.Epoch, len(rebuild.RemovedUsers))
 }

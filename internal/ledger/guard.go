@@ -216,7 +216,8 @@ func (g *guard) verifyAndServe(ctx context.Context, state *ledgerpb.State) {
 	}
 	// Data that has served a request of this format has a position, so a restore knows where its ledger continues.
 	if state.Position == 0 {
-		if _, err := g.executeCommand(ctx, &ledgerpb.Command{Body: &ledgerpb.Command_Tick{Tick: &ledgerpb.Tick{}}}); err != nil {
+		tick := &ledgerpb.Command{Body: &ledgerpb.Command_Tick{Tick: &ledgerpb.Tick{}}}
+		if _, err := g.executeCommand(ctx, tick); err != nil {
 			return
 		}
 	}

@@ -120,7 +120,9 @@ func TestEntryIsAcknowledgedOnlyOnAMajority(t *testing.T) {
 	if f.findCopies(first).HasMajority() || !f.findCopies(first, second).HasMajority() {
 		t.Fatal("expected a majority with two copies, and none with one")
 	}
-	f.cluster.Router(2).RegisterNodeHandler(appendToNode.Method, func(request shard.Request) { request.Reply(nil, errStoreClosed) })
+	f.cluster.Router(2).RegisterNodeHandler(appendToNode.Method, func(request shard.Request) {
+		request.Reply(nil, errStoreClosed)
+	})
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
 	if err := f.submitEntry(ctx, "b"); !errors.Is(err, context.DeadlineExceeded) {
@@ -159,12 +161,15 @@ func TestShardIsFencedByACopyThatIsAhead(t *testing.T) {
 	f.startNode(2)
 	requireNoError(t, f.submitEntry(t.Context(), "a"))
 	late := openTestStore(t, 3)
-	_, err := late.AppendEntries(t.Context(), &ledgerpb.AppendRequest{ShardId: uint32(testShard), Head: &ledgerpb.Head{Position: 1000}})
+	_, err := late.AppendEntries(t.Context(), &ledgerpb.AppendRequest{
+		ShardId: uint32(testShard), Head: &ledgerpb.Head{Position: 1000},
+	})
 	requireNoError(t, err)
 	late.Serve(f.cluster.Router(3))
 	f.waitUntil("the shard is fenced", func() bool { return f.readStatus().RollbackCause == string(shard.CauseBehindLedger) })
 	f.cluster.ChangeLeader(testShard)
-	if err := f.submitEntry(t.Context(), "b"); !errors.Is(err, shard.ErrNotApplied) || !strings.Contains(err.Error(), "fenced") {
+	err = f.submitEntry(t.Context(), "b")
+	if !errors.Is(err, shard.ErrNotApplied) || !strings.Contains(err.Error(), "fenced") {
 		t.Fatalf("the error is %v, expected a refusal that names the fence", err)
 	}
 }
@@ -195,7 +200,9 @@ func TestReplayStopsAtAMissingEntry(t *testing.T) {
 		service, store := &appendingService{}, shard.NewMemoryStore()
 		Append(store, nil)
 		for range 2 {
-			applyReplay(store, service, []*ledgerpb.Entry{build(0, 1, "kept"), build(1, 5, "lost"), barrier, build(7, 8, "later")})
+			applyReplay(store, service, []*ledgerpb.Entry{
+				build(0, 1, "kept"), build(1, 5, "lost"), barrier, build(7, 8, "later"),
+			})
 		}
 		if !slices.Equal(service.replayed, []string{"lost"}) {
 			t.Errorf("before %v, replayed %q, expected only the lost entry, once", barrier, service.replayed)

@@ -142,7 +142,9 @@ func (r *replicator) runSenders() {
 			for _, node := range members {
 				if r.senders[node] == nil {
 					ctx, cancel := context.WithCancel(r.ctx)
-					s := &sender{replicator: r, node: NodeSource{r.guard.router, node}, wake: make(chan struct{}, 1), cancel: cancel}
+					s := &sender{
+						replicator: r, node: NodeSource{r.guard.router, node}, wake: make(chan struct{}, 1), cancel: cancel,
+					}
 					r.senders[node] = s
 					tasks.Go(func() { s.sendEntries(ctx) })
 				}

@@ -78,7 +78,8 @@ func openStore(directory string, nodeID shard.NodeID, isReadOnly bool) (*Store, 
 
 // QuarantineStore renames the files of the closed store in directory.
 func QuarantineStore(directory string) error {
-	return os.Rename(filepath.Join(directory, databaseName), filepath.Join(directory, fmt.Sprintf("quarantine-%d", time.Now().UnixNano())))
+	name := fmt.Sprintf("quarantine-%d", time.Now().UnixNano())
+	return os.Rename(filepath.Join(directory, databaseName), filepath.Join(directory, name))
 }
 
 // Close waits for the calls in progress. Later ones fail.
@@ -140,7 +141,8 @@ func (s *Store) AppendEntries(_ context.Context, request *ledgerpb.AppendRequest
 	shardMutex.(*sync.Mutex).Lock()
 	defer shardMutex.(*sync.Mutex).Unlock()
 	head, err := s.readHead(request.ShardId)
-	isEmpty, isOutdated := request.Head == nil && len(request.Entries) == 0, request.Head != nil && request.Head.Position < head.Position
+	isEmpty := request.Head == nil && len(request.Entries) == 0
+	isOutdated := request.Head != nil && request.Head.Position < head.Position
 	if err != nil || isEmpty || isOutdated || head.LastIndex < request.AfterIndex {
 		return head, err
 	}

@@ -14,7 +14,9 @@ func (r *resumption) newStep(kind servicepb.RestoreStep_Kind) *servicepb.Restore
 	return &servicepb.RestoreStep{Kind: kind, Incarnation: r.incarnation}
 }
 
-func (r *resumption) executeStep(ctx context.Context, id shard.ID, step *servicepb.RestoreStep) (*servicepb.RestoreResult, error) {
+func (r *resumption) executeStep(
+	ctx context.Context, id shard.ID, step *servicepb.RestoreStep,
+) (*servicepb.RestoreResult, error) {
 	return retryCall(ctx, func() (*servicepb.RestoreResult, error) { return servicepb.Restore.Call(ctx, r.router, id, step) })
 }
 
@@ -71,7 +73,8 @@ func (r *resumption) repeatIndexedRemovals(ctx context.Context) error {
 		return nil
 	}
 	return visitShards(r.layout.ListShards(shard.KindAccount), func(id shard.ID) error {
-		return r.repeatStep(ctx, id, r.newStep(servicepb.RestoreStep_LIST_REMOVALS), func(result *servicepb.RestoreResult) error {
+		step := r.newStep(servicepb.RestoreStep_LIST_REMOVALS)
+		return r.repeatStep(ctx, id, step, func(result *servicepb.RestoreResult) error {
 			removals := r.newSteps(servicepb.RestoreStep_APPLY_REMOVALS)
 			for _, report := range result.Reports {
 				if destination := servicepb.LocateGroup(r.layout, report.Membership.GroupId); r.rolledBack[destination] != nil {
@@ -86,7 +89,8 @@ func (r *resumption) repeatIndexedRemovals(ctx context.Context) error {
 func (r *resumption) restoreGroups(ctx context.Context) error {
 	var groupCount atomic.Uint64
 	err := visitShards(r.listRolledBack(shard.KindGroup), func(id shard.ID) error {
-		return r.repeatStep(ctx, id, r.newStep(servicepb.RestoreStep_RESTORE_GROUPS), func(result *servicepb.RestoreResult) error {
+		step := r.newStep(servicepb.RestoreStep_RESTORE_GROUPS)
+		return r.repeatStep(ctx, id, step, func(result *servicepb.RestoreResult) error {
 			groupCount.Add(uint64(result.RestoredCount))
 			return nil
 		})
@@ -103,10 +107,12 @@ func (r *resumption) rebuildIndexes(ctx context.Context) error {
 	}
 	return visitShards(sources, func(id shard.ID) error {
 		reportCount := 0
-		err := r.repeatStep(ctx, id, r.newStep(servicepb.RestoreStep_LIST_MEMBERS), func(result *servicepb.RestoreResult) error {
+		step := r.newStep(servicepb.RestoreStep_LIST_MEMBERS)
+		err := r.repeatStep(ctx, id, step, func(result *servicepb.RestoreResult) error {
 			members := r.newSteps(servicepb.RestoreStep_APPLY_MEMBERS)
 			for _, report := range result.Reports {
-				if destination := servicepb.LocateAccount(r.layout, report.User); r.rolledBack[id] != nil || r.rolledBack[destination] != nil {
+				destination := servicepb.LocateAccount(r.layout, report.User)
+				if r.rolledBack[id] != nil || r.rolledBack[destination] != nil {
 					members.addReport(destination, report)
 					reportCount++
 				}
@@ -139,6 +145,7 @@ func (r *resumption) restoreAccounts(ctx context.Context) error {
 			return seals.executeSteps(ctx)
 		})
 	})
-	r.printProgress("Checked %d accounts, of which %d have lost all devices and must be recovered", accountCount.Load(), revokedCount.Load())
+	r.printProgress("Checked %d accounts, of which %d have lost all devices and must be recovered",
+		accountCount.Load(), revokedCount.Load())
 	return err
 }

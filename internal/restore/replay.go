@@ -62,13 +62,16 @@ func (r *resumption) replayLedger(ctx context.Context, id shard.ID) error {
 	return nil
 }
 
-func (r *resumption) replayEntries(ctx context.Context, id shard.ID, copies ledger.Copies) (entryCount int, isComplete bool, _ error) {
+func (r *resumption) replayEntries(
+	ctx context.Context, id shard.ID, copies ledger.Copies,
+) (entryCount int, isComplete bool, _ error) {
 	for lastIndex := r.rolledBack[id].state.LastIndex; lastIndex < copies.GetNewestHead().GetLastIndex(); {
 		entries, err := copies.ReadEntries(ctx, lastIndex)
 		if err != nil && r.Policy != RevokeAllDevices {
 			return 0, false, fmt.Errorf("%w: %w", ErrUnverifiedLedger, err)
 		}
-		status, err := r.controlLedger(ctx, id, &ledgerpb.Command{Body: &ledgerpb.Command_Replay{Replay: &ledgerpb.Replay{Entries: entries}}})
+		command := &ledgerpb.Command{Body: &ledgerpb.Command_Replay{Replay: &ledgerpb.Replay{Entries: entries}}}
+		status, err := r.controlLedger(ctx, id, command)
 		if err != nil || status.State.LastIndex == lastIndex {
 			return entryCount, false, err
 		}

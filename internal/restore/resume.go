@@ -81,8 +81,12 @@ type rolledBackShard struct {
 // Resume replays the ledgers of the fenced shards, reconciles accounts and groups, and lifts the fences.
 // Every shard needs a leader. It returns the new incarnation, or zero if no shard is fenced.
 func Resume(ctx context.Context, cluster Cluster, options Options) (incarnation uint64, err error) {
-	options.Sources, options.Progress = append(listNodeSources(cluster), options.Sources...), cmp.Or(options.Progress, io.Discard)
-	r := &resumption{Options: options, router: cluster.Router(), layout: cluster.Router().Layout(), rolledBack: map[shard.ID]*rolledBackShard{}}
+	options.Sources = append(listNodeSources(cluster), options.Sources...)
+	options.Progress = cmp.Or(options.Progress, io.Discard)
+	r := &resumption{
+		Options: options, router: cluster.Router(), layout: cluster.Router().Layout(),
+		rolledBack: map[shard.ID]*rolledBackShard{},
+	}
 	if err := r.findRolledBackShards(ctx); err != nil {
 		return 0, err
 	} else if len(r.rolledBack) == 0 {
@@ -90,7 +94,8 @@ func Resume(ctx context.Context, cluster Cluster, options Options) (incarnation 
 		return 0, nil
 	}
 	for _, step := range []func(context.Context) error{
-		r.beginIncarnation, r.replayLedgers, r.repeatIndexedRemovals, r.restoreGroups, r.rebuildIndexes, r.restoreAccounts, r.liftFences,
+		r.beginIncarnation, r.replayLedgers, r.repeatIndexedRemovals, r.restoreGroups,
+		r.rebuildIndexes, r.restoreAccounts, r.liftFences,
 	} {
 		if err := step(ctx); err != nil {
 			return 0, err
@@ -191,7 +196,8 @@ func (r *resumption) beginIncarnation(ctx context.Context) error {
 func (r *resumption) liftFences(ctx context.Context) error {
 	for _, kind := range []shard.Kind{shard.KindGroup, shard.KindAccount} {
 		err := visitShards(r.listRolledBack(kind), func(id shard.ID) error {
-			status, err := r.controlLedger(ctx, id, &ledgerpb.Command{Body: &ledgerpb.Command_OpenIncarnation{OpenIncarnation: r.incarnation}})
+			command := &ledgerpb.Command{Body: &ledgerpb.Command_OpenIncarnation{OpenIncarnation: r.incarnation}}
+			status, err := r.controlLedger(ctx, id, command)
 			if status.GetRollbackCause() != "" {
 				return fmt.Errorf("another run has started an incarnation after %d", r.incarnation)
 			}

@@ -9,7 +9,9 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-func (s *service) executeRestoreStep(ctx context.Context, step *servicepb.RestoreStep) (answer *servicepb.RestoreResult, err error) {
+func (s *service) executeRestoreStep(
+	ctx context.Context, step *servicepb.RestoreStep,
+) (answer *servicepb.RestoreResult, err error) {
 	if step.Kind != servicepb.RestoreStep_LIST_MEMBERS {
 		result, err := s.proposeCommand(ctx, &grouppb.Command{Body: &grouppb.Command_Restore{Restore: step}})
 		if err != nil {
@@ -36,7 +38,8 @@ func (c *call) finishRebuild(restoreSequence uint64) error {
 		return nil
 	})
 	if err == nil {
-		_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: &grouppb.Command_FinishRebuild{FinishRebuild: restoreSequence}})
+		body := &grouppb.Command_FinishRebuild{FinishRebuild: restoreSequence}
+		_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
 	}
 	return err
 }

@@ -62,7 +62,8 @@ func TestRestoredLogMovesToSegmentsAndExpires(t *testing.T) {
 			time.Sleep(delay)
 			before, after := f.fetchRecords(member, 0).Records, f.fetchRecords(member, 9).Records
 			if len(before) != 2 || len(after) != 1 || after[0].Sequence != restoreSequence {
-				f.Fatalf("after %v, fetched %d records and then %v, expected 2 and the RESTORE record", delay, len(before), after)
+				f.Fatalf("after %v, fetched %d records and then %v, expected 2 and the RESTORE record",
+					delay, len(before), after)
 			}
 		}
 		time.Sleep(testRetention)

@@ -9,7 +9,9 @@ import (
 )
 
 func (r *run) listRestores() []*history.Fault {
-	return slices.DeleteFunc(slices.Clone(r.common.Faults), func(fault *history.Fault) bool { return fault.Kind != workload.FaultRestore })
+	return slices.DeleteFunc(slices.Clone(r.common.Faults), func(fault *history.Fault) bool {
+		return fault.Kind != workload.FaultRestore
+	})
 }
 
 // mayBeLost reports whether a restore may have lost what was written between start and end.
@@ -55,7 +57,8 @@ func (c *checker) checkRestoredLog(g *group) {
 		}
 		for _, sequence := range g.listMessages(jump.Index+1, uint64(len(g.Records))) {
 			if c.isViolated("P9", g.getRecord(sequence).Epoch > restore.Epoch) {
-				c.addViolation("P9", "group %d: record %d is a message of the restored epoch %d", g.Group, sequence, restore.Epoch)
+				c.addViolation("P9", "group %d: record %d is a message of the restored epoch %d",
+					g.Group, sequence, restore.Epoch)
 			}
 		}
 		for user := range g.leavesByUser {
@@ -99,10 +102,13 @@ func (r *revocationChecker) checkReopening() {
 			r.checkRefreshBound()
 		}
 		r.Revocation = copyRevocation(r.Revocation)
-		r.PendingLists = slices.DeleteFunc(slices.Clone(r.PendingLists), func(list *history.PendingList) bool { return list.Time < end })
+		r.PendingLists = slices.DeleteFunc(slices.Clone(r.PendingLists), func(list *history.PendingList) bool {
+			return list.Time < end
+		})
 		if r.Done != 0 && r.Done < end {
 			r.Reported, r.Done = end, 0
-			if index := slices.IndexFunc(r.PendingLists, func(list *history.PendingList) bool { return list.PendingCount == 0 }); index >= 0 {
+			index := slices.IndexFunc(r.PendingLists, func(list *history.PendingList) bool { return list.PendingCount == 0 })
+			if index >= 0 {
 				r.Done = r.PendingLists[index].Time
 			}
 		}
@@ -132,5 +138,7 @@ func copyRevocation(original *history.Revocation) *history.Revocation {
 
 // hasLostControls reports that restores have lost every control probe, after renumberEntries.
 func (r *revocationChecker) hasLostControls() bool {
-	return len(r.restores) > 0 && !slices.ContainsFunc(r.Exposures, func(e *history.Exposure) bool { return e.ControlSequence != 0 })
+	return len(r.restores) > 0 && !slices.ContainsFunc(r.Exposures, func(e *history.Exposure) bool {
+		return e.ControlSequence != 0
+	})
 }

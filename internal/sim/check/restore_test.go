@@ -23,7 +23,10 @@ func buildRestoredHistory() *history.History {
 	h.Attempts[refreshAttempt].Sequence, h.Attempts[refreshAttempt].Start = restoreSequence+1, 330
 	h.Attempts[probeAttempt].Sequence = restoreSequence + 2
 	h.Attempts = append(h.Attempts,
-		&history.Attempt{Device: siblingDevice, Operation: history.Attempt_COMMIT, Group: testGroup, Sequence: 4, Epoch: 1, Digest: 40, Start: 250},
+		&history.Attempt{
+			Device: siblingDevice, Operation: history.Attempt_COMMIT, Group: testGroup,
+			Sequence: 4, Epoch: 1, Digest: 40, Start: 250,
+		},
 		&history.Attempt{Device: stolenDevice, Name: "Fetch", Start: 325, Code: korvelv1.Error_DEVICE_REVOKED})
 	h.Observations[1].Sequence, h.Observations[2].Sequence = restoreSequence+1, restoreSequence+2
 	h.Observations = append(h.Observations,
@@ -62,18 +65,24 @@ func TestEachCheckOfARestoreCanFail(t *testing.T) {
 		{"P9", "message of the restored epoch", func(h *H) { h.Logs[0].Records[5].Epoch = 1 }},
 		{"P9", "reported no loss", func(h *H) { h.Streams[1].Gaps = nil }},
 		{"P9", "reversed the removal", func(h *H) {
-			h.Attempts = append(h.Attempts, &history.Attempt{Operation: history.Attempt_REMOVAL, Group: testGroup, Sequence: 6, User: 1})
+			h.Attempts = append(h.Attempts, &history.Attempt{
+				Operation: history.Attempt_REMOVAL, Group: testGroup, Sequence: 6, User: 1,
+			})
 		}},
 		{"P3", "not listed as pending", func(h *H) { h.Revocations[0].PendingLists[2] = &history.PendingList{Time: 322} }},
 		{"P3", "not done after", func(h *H) { h.Revocations[0].PendingLists[3].Time = 61 * second }},
 		{"P7", "neither the message", func(h *H) { h.Streams[1].Runs = h.Streams[1].Runs[:1] }},
 		{"P7", "and no gap", func(h *H) { h.Streams[1].Runs[0].Count = 1 }},
-		{"P8", "after the seal", func(h *H) { h.Revocations[0].Exposures[0].DecryptedSequences = []uint64{3, restoreSequence + 2} }},
+		{"P8", "after the seal", func(h *H) {
+			h.Revocations[0].Exposures[0].DecryptedSequences = []uint64{3, restoreSequence + 2}
+		}},
 	} {
 		h := buildRestoredHistory()
 		test.mutate(h)
 		violations := checkHistory(t, h).Violations
-		if !slices.ContainsFunc(violations, func(v Violation) bool { return v.Promise == test.promise && strings.Contains(v.Detail, test.detail) }) {
+		if !slices.ContainsFunc(violations, func(v Violation) bool {
+			return v.Promise == test.promise && strings.Contains(v.Detail, test.detail)
+		}) {
 			t.Errorf("violations = %v, expected %s with %q", violations, test.promise, test.detail)
 		}
 	}

@@ -22,7 +22,8 @@ func (i *injector) runRestore(ctx context.Context, index int, fault workload.Fau
 	}
 	record := &history.Fault{Kind: fault.Kind, Target: fault.Target, BackupTime: history.GetTime()}
 	// A restore that has begun is completed, even after the measured phase.
-	completing, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.Workload.Duration.Duration+operationTimeout+doneTimeout)
+	timeout := i.Workload.Duration.Duration + operationTimeout + doneTimeout
+	completing, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	if i.reportError(name, i.cluster.CreateBackup(completing, directory)) {
 		return

@@ -1,0 +1,89 @@
+# Surviving a restore
+
+## Problem
+
+Back up, revoke a laptop, send five messages, and copy the data directories back. At 169307f:
+
+- the laptop was active again, while the phone still reported the revocation as done;
+- honest devices could neither send nor resync;
+- new messages reused sequences, so a receiver got two of seven, with no gap and no error;
+- after a recovery, two members held one epoch with different authenticators.
+
+An unsafe recovery did the same. [docs/restore.md](../docs/restore.md) describes the present behaviour.
+
+## How a device notices
+
+| Option | Verdict |
+|---|---|
+| Compare the head with the cursor | Fails once the log has grown past the cursor, and a lagging follower looks the same |
+| A running digest in every record and cursor | Correct, but costs a hash for each message and bytes in each push. Applications would need a second number to identify an event |
+| An incarnation in bits 36 and up of every counter | Chosen. Cursors only rise, so every existing comparison, cache key and event position stays valid. A restore looks like a gap |
+
+Until the first restore, no record or push has an extra byte. After it, a sequence is a varint of 8 bytes. No code may loop from a
+cursor to a head. An incarnation is at least the number of hours since 2026, so that it still rises if every ledger is lost, unless
+that happens twice within about an hour.
+
+A restore certificate signed by an offline operator key was dropped. The nodes hold the issuer key, whose holder can already enter
+any group, so the second key would protect nothing. It would be one more thing to lose in a disaster. A credential from the new
+incarnation is the certificate.
+
+## How the cluster notices
+
+Directories that are copied back by hand carry no mark. So each shard has a position, which is also stored outside the data directory,
+in the ledger. A leader that finds a ledger ahead of its data fences the shard. Storing the position with every message would add
+a second fsync to the message path. It rises at most once a second instead, and with every ledger entry. A copy that loses
+less than a second of messages, and nothing else, can go unnoticed.
+
+## What the ledger holds
+
+| Option | Verdict |
+|---|---|
+| Revoked keys only | Locks the laptop out, but a device linked after the backup is unknown, and every sibling is ahead of the restored inner group |
+| That, and a higher revocation count for all users | Forces a refresh of every membership in the cluster |
+| The commands that decide access, replayed through `Apply` | Chosen. Inner groups and device lists return to the state that the devices have |
+
+Each entry records its outcome. If a replay has another outcome, or a group shard knows a higher revocation count than the account, all of
+that user's devices are revoked. Removals of members are entries too, because the first member to return may never have seen
+the removal. Devices repeat the removals that they have seen as a second line, for a ledger that was trusted wrongly.
+
+## Why each group is rebuilt
+
+A member that applied a lost commit has deleted the secrets of the restored epoch. If each such member resynced when it returned,
+it would lose every message sent before then, and the service cannot tell which members those are. So one member replaces all leaves
+before the first message, and the others get a Welcome. Last-resort KeyPackages are in the ledger for that purpose. Idle groups
+are not rebuilt, which spreads the cost.
+
+## Measurements
+
+Three nodes, with four shards, on one shared machine whose load average was about 50. Single runs unless noted.
+
+| What | Result |
+|---|---|
+| Acknowledgement of a revocation, median of 100, three alternating runs | 6.1, 7.5 and 7.2 ms; without the ledger 5.5, 6.5 and 6.0 ms |
+| `resume` with 1,002 accounts in one group | 0.13 s |
+| The first `Send` in that group, which rebuilds it with 3 commits | 0.86 s; creating the group took 0.28 s |
+| `resume` with 3,000 groups of two | 0.34 s |
+| From then until a lost revocation in those groups is done again, with the sibling's reconnection | 4.4 s |
+| `workloads/restore.toml` (741 devices, 4,228 memberships): from killing the nodes to serving, with 1 s of downtime | 1.7-2.0 s |
+
+`resume` reads every membership, so its time should grow with their number. It has not run on separate machines.
+
+## Defects found on the way
+
+- An account with no entry in the restored index kept its membership version, so its devices never reported a lost membership.
+- Two authentications completed out of order, and a newly enrolled device concluded that a restore had lost it. It now confirms that
+  in a second session.
+- With two restores 3 s apart, the simulator found a queued record of a lost incarnation that blocked the log, and a `Send`
+  that failed because the second restore interrupted its rebuild.
+- An idle shard never refilled an emptied ledger. Its leader now asks each copy every 3 s.
+
+## Planted bugs
+
+All on `workloads/restore.toml`, which shows no violation without them.
+
+| Planted bug | Violations |
+|---|---|
+| The ledger is not replayed | 185 of P9, and thousands of other promises |
+| Removals are not repeated | 2 of P9 |
+| Revocations are left out of the ledger | None of P9: the next entry's outcome differs, so all of the user's devices are revoked. 4 of P3 and 420 of P7 |
+| The rebuild replaces no leaf | 1,740 of P7 |
