@@ -52,5 +52,26 @@ were a gap, whichever device had made it.
 | A commit that only adds a device has no path | Built, in one line |
 
 The backup then processes the link like a sibling's. The cost is that approving a link no longer excludes a leaked copy of
-the approver. A sibling's link never did. Removals and the periodic new epoch keep their paths, so a backup from before the
-device made one of those can still have a gap: being unable to follow them is their purpose.
+the approver. A sibling's link never did. Removals and the periodic new epoch keep their paths.
+
+A link without a path weakens no revocation. A Remove always has a path, and blanks every node whose key the removed device holds, as
+`TestRemoveAfterLinksLeavesNoKeyOfTheRemovedDevice` checks in random histories. A link that also removes has a path.
+
+## A backup from before the device's own Remove or new epoch
+
+Such a store lost the messages between its start and its resync, and those since the backup: 20 to 25 records in a test with
+three groups.
+
+| Option | Decision |
+|---|---|
+| Encrypt the commit's seed to the committer's previous leaf | Rejected as above: a backup and the log would suffice, with no visible action |
+| Resync all groups sooner, or take their state from a sibling | Rejected: it shortens the gap but cannot close it |
+| Siblings encrypt each unused epoch to the device key | Rejected: a later thief of the device would get consumed secrets back |
+| Siblings encrypt each unused epoch to the leaf that the commit replaced | Built |
+
+The running device has deleted that leaf's key, so a user with no backup loses no forward secrecy. The ciphertexts leave a sibling only
+under the inner epoch that follows a resync, so a copy that only reads the log gains nothing. A sibling holds at most 36 of them.
+
+The first version added the unused epoch in place of the transferred one, which dropped the KeyPackage seeds of uploads that the device
+had not seen. Only the operation tree is replaced now. The device also keeps the uploads that it could not process, because the sibling has
+deleted the seed of each KeyPackage that a Welcome has used.

@@ -6,8 +6,6 @@ import (
 	"fmt"
 
 	"korvel.example/korvel/mls"
-	"korvel.example/korvel/mls/ciphersuite"
-	"korvel.example/korvel/mls/wire"
 )
 
 const (
@@ -74,8 +72,8 @@ func (g *InnerGroup) buildResyncAAD(public *mls.PublicGroup, replacedIndex mls.L
 	if own, err := g.group.OwnLeaf(); err != nil || bytes.Equal(own.EncryptionKey, replaced.EncryptionKey) {
 		return newEpochAAD, err
 	}
-	sealed, err := innerSuite.EncryptWithLabel(replaced.EncryptionKey, resyncSeedLabel, public.Context().Marshal(), seed)
-	return newEpochItems.With(resyncSeedComponent, appendVectors(nil, sealed.KEMOutput, sealed.Ciphertext)).Marshal(), err
+	sealed, err := sealForLeaf(replaced.EncryptionKey, resyncSeedLabel, public.Context().Marshal(), seed)
+	return newEpochItems.With(resyncSeedComponent, sealed).Marshal(), err
 }
 
 // openResyncSeed reverses buildResyncAAD.
@@ -88,20 +86,9 @@ func (g *InnerGroup) openResyncSeed(commit *mls.Message) (*mls.LeafSecrets, erro
 	if !found {
 		return nil, fmt.Errorf("%w: a copy of this device replaced its leaf", mls.ErrMissingSecret)
 	}
-	sealed, err := decode("resync seed", data, func(d *wire.Decoder) ciphersuite.HPKECiphertext {
-		return ciphersuite.HPKECiphertext{KEMOutput: d.CopyVector(), Ciphertext: d.CopyVector()}
-	})
+	seed, err := openForLeaf(g.ExportLeafKey(), resyncSeedLabel, g.group.Context().Marshal(), data)
 	if err != nil {
 		return nil, err
-	}
-	own, err := g.group.OwnLeaf()
-	if err != nil {
-		return nil, err
-	}
-	key := mls.KeyPair{Private: g.group.ExportSecrets().EncryptionKey, Public: own.EncryptionKey}
-	seed, err := innerSuite.DecryptWithLabel(key, resyncSeedLabel, g.group.Context().Marshal(), sealed)
-	if err != nil {
-		return nil, fmt.Errorf("%w: resync seed: %w", mls.ErrDecrypt, err)
 	}
 	return expandResyncSeed(seed), nil
 }

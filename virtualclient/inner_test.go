@@ -2,7 +2,10 @@ package virtualclient
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"crypto/ed25519"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"korvel.example/korvel/mls"
@@ -158,4 +161,60 @@ func TestStateTransferNeedsNoCommitToRead(t *testing.T) {
 	requireError(t, err, ErrNotEpochMember)
 	_, _, err = watch.keyring.Encrypt(watch.commitOuter(imported).Group, nil, nil)
 	requireError(t, err, nil)
+}
+
+func TestOnlyTheReplacedLeafOpensASealedEpoch(t *testing.T) {
+	_, phone, tablet := createSiblings(t)
+	replacedKey := phone.inner.ExportLeafKey()
+	epoch := phone.commitInner(t, InnerChange{}, tablet).Epoch
+	sealed, transfer := mustSucceed(epoch.SealForLeaf(replacedKey.Public, []byte("identity"))), &Transfer{}
+	for _, current := range []*InnerGroup{phone.inner, tablet.inner} {
+		requireError(t, transfer.AddSealedEpoch(current.ExportLeafKey(), sealed, epoch.Number()), mls.ErrDecrypt)
+	}
+	if err := transfer.AddSealedEpoch(replacedKey, sealed, epoch.Number()); err != nil || len(transfer.epochs) != 1 {
+		t.Fatalf("the transfer has %d epochs after error %v, expected 1", len(transfer.epochs), err)
+	}
+}
+
+// A link has no path, so only the Remove can take the removed device's keys out of the tree.
+func TestRemoveAfterLinksLeavesNoKeyOfTheRemovedDevice(t *testing.T) {
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		_, founderKey, _ := ed25519.GenerateKey(nil)
+		members := []*InnerGroup{mustSucceed(CreateInnerGroup([]byte("inner"), founderKey)).Inner}
+		commit := func(change InnerChange) *Transition {
+			committer := members[random.IntN(len(members))]
+			own := mustSucceed(committer.Commit(change))
+			for index, member := range members {
+				members[index] = own.Inner
+				if member != committer {
+					members[index] = mustSucceed(member.ProcessCommit(own.Commit)).Inner
+				}
+			}
+			return own
+		}
+		for range 20 {
+			if len(members) == 1 || random.IntN(3) > 0 {
+				_, key, _ := ed25519.GenerateKey(nil)
+				request := mustSucceed(CreateJoinRequest(key))
+				joined, _, err := request.Join(commit(InnerChange{Add: request.KeyPackage}).Welcome)
+				members = append(members, mustSucceed(joined, err).Inner)
+				continue
+			}
+			index := random.IntN(len(members))
+			removed := members[index].group
+			members = slices.Delete(members, index, index+1)
+			commit(InnerChange{Remove: []ed25519.PublicKey{mustSucceed(removed.OwnLeaf()).SignatureKey}})
+			tree, secrets := mustSucceed(members[0].group.Tree().Marshal()), removed.ExportSecrets()
+			privateKeys := [][]byte{secrets.EncryptionKey}
+			for _, node := range secrets.PathKeys {
+				privateKeys = append(privateKeys, node.Secret)
+			}
+			for _, key := range privateKeys {
+				if bytes.Contains(tree, mustSucceed(ecdh.X25519().NewPrivateKey(key)).PublicKey().Bytes()) {
+					t.Fatalf("seed %d: the tree has a key of the removed device", seed)
+				}
+			}
+		}
+	}
 }

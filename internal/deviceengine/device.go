@@ -98,11 +98,12 @@ func readAccount(source store.Store) (*storepb.Account, error) {
 		return nil, fmt.Errorf("%w: reading key %q: %w", ErrStorage, accountKey, err)
 	case value == nil:
 		return nil, nil
-	case stored.FormatVersion != storeFormatVersion:
-		return nil, fmt.Errorf("%w: format version is %d, expected %d", ErrStorage, stored.FormatVersion, storeFormatVersion)
+	case stored.FormatVersion == 0 || stored.FormatVersion > storeFormatVersion:
+		return nil, fmt.Errorf("%w: format version is %d, expected 1 to %d", ErrStorage, stored.FormatVersion, storeFormatVersion)
 	case len(stored.DeviceKeySeed) != ed25519.SeedSize:
 		return nil, fmt.Errorf("%w: device key seed has %d bytes, expected %d", ErrStorage, len(stored.DeviceKeySeed), ed25519.SeedSize)
 	}
+	stored.FormatVersion = storeFormatVersion
 	return stored, nil
 }
 

@@ -35,11 +35,12 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 		// A Welcome for a KeyPackage that cannot be derived leads to a resync.
 		if err := d.keyring.ProcessKeyPackageUpload(record.Body); err != nil {
 			d.config.Logger.Warn("KeyPackage upload is unusable", "sequence", record.Sequence, "error", err)
+			c.deferUpload(record.Body)
 		}
 	case korvelv1.AccountRecord_INNER_MESSAGE:
 		// A transfer that was sealed in an earlier inner epoch fails here, and is sent again.
 		if transfer, err := c.inner.OpenTransfer(record.Body); err == nil {
-			d.keyring.ApplyTransfer(transfer)
+			c.applyEpochTransfer(transfer)
 			c.stored.OwesEpochs, c.epochsDeadline = false, time.Time{}
 		}
 	}
@@ -108,6 +109,7 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 		}
 		a.stored.InnerGroup = encoded
 	}
+	a.sealEpochForBackups(transition, record.Credential, issued != nil)
 	a.dropRolledBackEpochs(transition.Inner)
 	a.inner = transition.Inner
 	a.stored.PendingTransition, a.stored.InnerIsLost = nil, false

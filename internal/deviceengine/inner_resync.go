@@ -27,7 +27,7 @@ func (a *account) sendOwedEpochs(ctx context.Context) (err error) {
 	request := &korvelv1.InnerMessageRequest{}
 	a.mutex.Lock()
 	if a.stored.OwesEpochs && a.hasCurrentCredential() {
-		request.Message, err = a.inner.SealTransfer(a.device.keyring.BeginTransfer())
+		request.Message, err = a.inner.SealTransfer(a.buildEpochTransfer())
 	}
 	a.mutex.Unlock()
 	if request.Message != nil {

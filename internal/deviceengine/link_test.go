@@ -35,8 +35,9 @@ func TestInterruptedLinkResumesItsImport(t *testing.T) {
 	h.revokeDevice(phone, h.linkDevice(phone))
 
 	tablet := h.startDevice(openDevice, phone.User(), withStore(config.Store))
-	for _, group := range groups {
-		h.requireMessageCount(tablet, group, 5)
+	h.requireNoError(tablet.SyncGroup(h.ctx, groups[0]))
+	if texts := h.readMessages(tablet, groups[1]); len(texts) != 10 {
+		t.Errorf("the device read %d messages of both groups, expected 10", len(texts))
 	}
 	h.requireNoError(tablet.Close())
 	if keyCount, _ := h.measureStore(config.Store, "transfer/"); keyCount != 0 {

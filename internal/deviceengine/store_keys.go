@@ -4,7 +4,8 @@ import "korvel.example/korvel/device/store"
 
 // Keys and key prefixes of the store. storepb describes the values.
 const (
-	storeFormatVersion = 1
+	// Version 2 only adds keys and fields, so a store of version 1 is raised by its next write.
+	storeFormatVersion = 2
 
 	accountKey       = "account"
 	pendingPrefix    = "pending/"

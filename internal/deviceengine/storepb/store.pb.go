@@ -55,8 +55,15 @@ type Account struct {
 	EpochStartUnixMs map[string]int64 `protobuf:"bytes,40,rep,name=epoch_start_unix_ms,json=epochStartUnixMs,proto3" json:"epoch_start_unix_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The latest inner commit has no usable credential, so the device must make another.
 	LacksCredential bool `protobuf:"varint,19,opt,name=lacks_credential,json=lacksCredential,proto3" json:"lacks_credential,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The siblings' latest replaced inner leaves, oldest first.
+	ReplacedLeaves []*ReplacedLeaf `protobuf:"bytes,70,rep,name=replaced_leaves,json=replacedLeaves,proto3" json:"replaced_leaves,omitempty"`
+	// The own inner leaf's key pair before a resync, until a sibling has sent the missed epochs.
+	LostPrivateKey []byte `protobuf:"bytes,71,opt,name=lost_private_key,json=lostPrivateKey,proto3" json:"lost_private_key,omitempty"`
+	LostPublicKey  []byte `protobuf:"bytes,73,opt,name=lost_public_key,json=lostPublicKey,proto3" json:"lost_public_key,omitempty"`
+	// The latest KeyPackage uploads of those epochs.
+	SkippedUploads [][]byte `protobuf:"bytes,72,rep,name=skipped_uploads,json=skippedUploads,proto3" json:"skipped_uploads,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -229,6 +236,141 @@ func (x *Account) GetLacksCredential() bool {
 	return false
 }
 
+func (x *Account) GetReplacedLeaves() []*ReplacedLeaf {
+	if x != nil {
+		return x.ReplacedLeaves
+	}
+	return nil
+}
+
+func (x *Account) GetLostPrivateKey() []byte {
+	if x != nil {
+		return x.LostPrivateKey
+	}
+	return nil
+}
+
+func (x *Account) GetLostPublicKey() []byte {
+	if x != nil {
+		return x.LostPublicKey
+	}
+	return nil
+}
+
+func (x *Account) GetSkippedUploads() [][]byte {
+	if x != nil {
+		return x.SkippedUploads
+	}
+	return nil
+}
+
+// ReplacedLeaf is an inner leaf that only an earlier copy of a sibling's store still holds.
+type ReplacedLeaf struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DeviceKey     []byte                 `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	EncryptionKey []byte                 `protobuf:"bytes,2,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
+	// Each later derivation epoch before its first use, encrypted to encryption_key.
+	SealedEpochs  [][]byte `protobuf:"bytes,3,rep,name=sealed_epochs,json=sealedEpochs,proto3" json:"sealed_epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplacedLeaf) Reset() {
+	*x = ReplacedLeaf{}
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacedLeaf) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacedLeaf) ProtoMessage() {}
+
+func (x *ReplacedLeaf) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacedLeaf.ProtoReflect.Descriptor instead.
+func (*ReplacedLeaf) Descriptor() ([]byte, []int) {
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReplacedLeaf) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *ReplacedLeaf) GetEncryptionKey() []byte {
+	if x != nil {
+		return x.EncryptionKey
+	}
+	return nil
+}
+
+func (x *ReplacedLeaf) GetSealedEpochs() [][]byte {
+	if x != nil {
+		return x.SealedEpochs
+	}
+	return nil
+}
+
+// EpochTransfer is the application data of the transfer that follows an inner resync.
+type EpochTransfer struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ReplacedLeaves []*ReplacedLeaf        `protobuf:"bytes,1,rep,name=replaced_leaves,json=replacedLeaves,proto3" json:"replaced_leaves,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *EpochTransfer) Reset() {
+	*x = EpochTransfer{}
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochTransfer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochTransfer) ProtoMessage() {}
+
+func (x *EpochTransfer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochTransfer.ProtoReflect.Descriptor instead.
+func (*EpochTransfer) Descriptor() ([]byte, []int) {
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EpochTransfer) GetReplacedLeaves() []*ReplacedLeaf {
+	if x != nil {
+		return x.ReplacedLeaves
+	}
+	return nil
+}
+
 // Progress is the part of a group's state that is read at start.
 type Progress struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -247,7 +389,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[1]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +401,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[1]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +414,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{1}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Progress) GetStatus() uint32 {
@@ -355,7 +497,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +509,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +522,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupState) GetMlsState() []byte {
@@ -437,7 +579,7 @@ type SentMessage struct {
 
 func (x *SentMessage) Reset() {
 	*x = SentMessage{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +591,7 @@ func (x *SentMessage) String() string {
 func (*SentMessage) ProtoMessage() {}
 
 func (x *SentMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +604,7 @@ func (x *SentMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SentMessage.ProtoReflect.Descriptor instead.
 func (*SentMessage) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SentMessage) GetDigest() []byte {
@@ -503,7 +645,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +657,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +670,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Event) GetKind() uint32 {
@@ -604,7 +746,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +758,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +771,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -662,7 +804,7 @@ type TransferredGroup struct {
 
 func (x *TransferredGroup) Reset() {
 	*x = TransferredGroup{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +816,7 @@ func (x *TransferredGroup) String() string {
 func (*TransferredGroup) ProtoMessage() {}
 
 func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +829,7 @@ func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferredGroup.ProtoReflect.Descriptor instead.
 func (*TransferredGroup) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TransferredGroup) GetSequence() uint64 {
@@ -742,7 +884,7 @@ type IdempotentSend struct {
 
 func (x *IdempotentSend) Reset() {
 	*x = IdempotentSend{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +896,7 @@ func (x *IdempotentSend) String() string {
 func (*IdempotentSend) ProtoMessage() {}
 
 func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +909,7 @@ func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotentSend.ProtoReflect.Descriptor instead.
 func (*IdempotentSend) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IdempotentSend) GetPlaintextMac() []byte {
@@ -809,7 +951,7 @@ var File_internal_deviceengine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xf1\x06\n" +
+	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xb8\b\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -837,10 +979,21 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\vowes_epochs\x18\x11 \x01(\bR\n" +
 	"owesEpochs\x12a\n" +
 	"\x13epoch_start_unix_ms\x18( \x03(\v22.korvel.device.store.Account.EpochStartUnixMsEntryR\x10epochStartUnixMs\x12)\n" +
-	"\x10lacks_credential\x18\x13 \x01(\bR\x0flacksCredential\x1aC\n" +
+	"\x10lacks_credential\x18\x13 \x01(\bR\x0flacksCredential\x12J\n" +
+	"\x0freplaced_leaves\x18F \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\x12(\n" +
+	"\x10lost_private_key\x18G \x01(\fR\x0elostPrivateKey\x12&\n" +
+	"\x0flost_public_key\x18I \x01(\fR\rlostPublicKey\x12'\n" +
+	"\x0fskipped_uploads\x18H \x03(\fR\x0eskippedUploads\x1aC\n" +
 	"\x15EpochStartUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x12\x10\x13\"\xbe\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x12\x10\x13\"y\n" +
+	"\fReplacedLeaf\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12%\n" +
+	"\x0eencryption_key\x18\x02 \x01(\fR\rencryptionKey\x12#\n" +
+	"\rsealed_epochs\x18\x03 \x03(\fR\fsealedEpochs\"[\n" +
+	"\rEpochTransfer\x12J\n" +
+	"\x0freplaced_leaves\x18\x01 \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\"\xbe\x02\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -909,29 +1062,33 @@ func file_internal_deviceengine_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_deviceengine_storepb_store_proto_rawDescData
 }
 
-var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_deviceengine_storepb_store_proto_goTypes = []any{
 	(*Account)(nil),          // 0: korvel.device.store.Account
-	(*Progress)(nil),         // 1: korvel.device.store.Progress
-	(*GroupState)(nil),       // 2: korvel.device.store.GroupState
-	(*SentMessage)(nil),      // 3: korvel.device.store.SentMessage
-	(*Event)(nil),            // 4: korvel.device.store.Event
-	(*MemberChange)(nil),     // 5: korvel.device.store.MemberChange
-	(*TransferredGroup)(nil), // 6: korvel.device.store.TransferredGroup
-	(*IdempotentSend)(nil),   // 7: korvel.device.store.IdempotentSend
-	nil,                      // 8: korvel.device.store.Account.EpochStartUnixMsEntry
-	nil,                      // 9: korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	(*ReplacedLeaf)(nil),     // 1: korvel.device.store.ReplacedLeaf
+	(*EpochTransfer)(nil),    // 2: korvel.device.store.EpochTransfer
+	(*Progress)(nil),         // 3: korvel.device.store.Progress
+	(*GroupState)(nil),       // 4: korvel.device.store.GroupState
+	(*SentMessage)(nil),      // 5: korvel.device.store.SentMessage
+	(*Event)(nil),            // 6: korvel.device.store.Event
+	(*MemberChange)(nil),     // 7: korvel.device.store.MemberChange
+	(*TransferredGroup)(nil), // 8: korvel.device.store.TransferredGroup
+	(*IdempotentSend)(nil),   // 9: korvel.device.store.IdempotentSend
+	nil,                      // 10: korvel.device.store.Account.EpochStartUnixMsEntry
+	nil,                      // 11: korvel.device.store.TransferredGroup.SeenRemovalsEntry
 }
 var file_internal_deviceengine_storepb_store_proto_depIdxs = []int32{
-	8, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
-	3, // 1: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
-	5, // 2: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
-	9, // 3: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	10, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
+	1,  // 1: korvel.device.store.Account.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
+	1,  // 2: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
+	5,  // 3: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
+	7,  // 4: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
+	11, // 5: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_deviceengine_storepb_store_proto_init() }
@@ -945,7 +1102,7 @@ func file_internal_deviceengine_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_deviceengine_storepb_store_proto_rawDesc), len(file_internal_deviceengine_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,14 +7,12 @@ package history
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-	math "math"
-
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
+	io "io"
 	v1 "korvel.example/korvel/proto/korvel/v1"
+	math "math"
 )
 
 const (

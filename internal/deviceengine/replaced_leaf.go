@@ -1,0 +1,98 @@
+package deviceengine
+
+import (
+	"bytes"
+	"slices"
+
+	"korvel.example/korvel/internal/deviceengine/storepb"
+	"korvel.example/korvel/mls"
+	"korvel.example/korvel/virtualclient"
+)
+
+// A backup cannot follow a later inner commit of its own device, and siblings delete an operation secret
+// after its use. So they also encrypt each new derivation epoch to the replaced leaf, and send those
+// ciphertexts once the restored device has resynced (P7). See journal/store-copies.md.
+const (
+	maxReplacedLeaves = 8
+	// maxSealedEpochs is the number of inner commits after which a replaced leaf is deleted.
+	maxSealedEpochs   = 8
+	maxSkippedUploads = 64
+)
+
+// sealEpochForBackups precedes the adoption of transition. isCertified reports that identity is its credential.
+func (a *account) sealEpochForBackups(transition *virtualclient.Transition, identity []byte, isCertified bool) {
+	if a.inner == nil {
+		return
+	}
+	stored, nextTree := a.stored, transition.Inner.Group().Tree()
+	// The inner tree is wholly in memory, so reading it cannot fail.
+	_ = a.inner.Group().Tree().VisitLeaves(func(index mls.LeafIndex, leaf *mls.LeafNode) error {
+		switch _, next, _ := nextTree.FindLeaf(leaf.SignatureKey); {
+		case next == nil || bytes.Equal(next.EncryptionKey, leaf.EncryptionKey):
+		case index != a.inner.Group().OwnIndex():
+			replaced := &storepb.ReplacedLeaf{DeviceKey: leaf.SignatureKey, EncryptionKey: leaf.EncryptionKey}
+			stored.ReplacedLeaves = appendBounded(stored.ReplacedLeaves, replaced, maxReplacedLeaves)
+		case !stored.InnerIsLost:
+			a.deleteLostKey()
+		case stored.LostPrivateKey == nil:
+			key := a.inner.ExportLeafKey()
+			stored.LostPrivateKey, stored.LostPublicKey = key.Private, key.Public
+		}
+		return nil
+	})
+	stored.ReplacedLeaves = slices.DeleteFunc(stored.ReplacedLeaves, func(replaced *storepb.ReplacedLeaf) bool {
+		_, leaf, _ := nextTree.FindLeaf(replaced.DeviceKey)
+		return leaf == nil || len(replaced.SealedEpochs) == maxSealedEpochs
+	})
+	if !isCertified {
+		return
+	}
+	for _, replaced := range stored.ReplacedLeaves {
+		// A sibling's unusable key must not stop the log.
+		if sealed, err := transition.Epoch.SealForLeaf(replaced.EncryptionKey, identity); err == nil {
+			replaced.SealedEpochs = append(replaced.SealedEpochs, sealed)
+		}
+	}
+}
+
+// appendBounded appends element and keeps the last maxCount elements.
+func appendBounded[T any](list []T, element T, maxCount int) []T {
+	return append(slices.Delete(list, 0, max(0, len(list)+1-maxCount)), element)
+}
+
+// buildEpochTransfer returns what a sibling needs after a resync.
+func (a *account) buildEpochTransfer() *virtualclient.Transfer {
+	transfer := a.device.keyring.BeginTransfer()
+	transfer.ApplicationData, _ = (&storepb.EpochTransfer{ReplacedLeaves: a.stored.ReplacedLeaves}).MarshalVT() // It cannot fail.
+	return transfer
+}
+
+func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
+	keyring, sent := a.device.keyring, &storepb.EpochTransfer{}
+	lost := mls.KeyPair{Private: a.stored.LostPrivateKey, Public: a.stored.LostPublicKey}
+	if lost.Private != nil && sent.UnmarshalVT(transfer.ApplicationData) == nil {
+		for _, replaced := range sent.ReplacedLeaves[:min(len(sent.ReplacedLeaves), maxReplacedLeaves)] {
+			for _, sealed := range replaced.SealedEpochs {
+				if transfer.AddSealedEpoch(lost, sealed, a.inner.Group().Epoch()) != nil {
+					break // The epochs are for another leaf.
+				}
+			}
+		}
+	}
+	keyring.ApplyTransfer(transfer)
+	for _, upload := range a.stored.SkippedUploads {
+		_ = keyring.ProcessKeyPackageUpload(upload) // Its first failure was logged.
+	}
+	a.deleteLostKey()
+}
+
+func (a *account) deleteLostKey() {
+	a.stored.LostPrivateKey, a.stored.LostPublicKey, a.stored.SkippedUploads = nil, nil, nil
+}
+
+// deferUpload keeps an unusable KeyPackage upload while its derivation epoch may still arrive.
+func (a *account) deferUpload(upload []byte) {
+	if a.stored.InnerIsLost || a.stored.LostPrivateKey != nil {
+		a.stored.SkippedUploads = appendBounded(a.stored.SkippedUploads, upload, maxSkippedUploads)
+	}
+}

@@ -1,0 +1,69 @@
+package virtualclient
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"korvel.example/korvel/mls"
+	"korvel.example/korvel/mls/ciphersuite"
+	"korvel.example/korvel/mls/wire"
+)
+
+const replacedLeafLabel = "korvel epoch for a replaced leaf"
+
+// ExportLeafKey returns the encryption key pair of the device's leaf.
+func (g *InnerGroup) ExportLeafKey() mls.KeyPair {
+	own, _ := g.group.OwnLeaf() // The inner tree is wholly in memory.
+	return mls.KeyPair{Private: g.group.ExportSecrets().EncryptionKey, Public: own.EncryptionKey}
+}
+
+// SealForLeaf encrypts e, with its credential identity, to the encryption key of an inner leaf. If that
+// leaf has been replaced, only an earlier copy of its device's state can decrypt the result.
+func (e *Epoch) SealForLeaf(encryptionKey, identity []byte) ([]byte, error) {
+	copied := e.cloneForTransfer()
+	copied.credential = identity
+	return sealForLeaf(encryptionKey, replacedLeafLabel, nil, (&Transfer{epochs: []*Epoch{copied}}).marshal())
+}
+
+// AddSealedEpoch reverses Epoch.SealForLeaf with leafKey, and puts the epoch's operation
+// secrets into t. It refuses an epoch after innerEpoch. The caller has authenticated sealed.
+func (t *Transfer) AddSealedEpoch(leafKey mls.KeyPair, sealed []byte, innerEpoch uint64) error {
+	plaintext, err := openForLeaf(leafKey, replacedLeafLabel, nil, sealed)
+	if err != nil {
+		return err
+	}
+	opened, err := parseTransfer(plaintext, innerEpoch)
+	if err != nil {
+		return err
+	}
+	for _, unused := range opened.epochs {
+		index := slices.IndexFunc(t.epochs, func(epoch *Epoch) bool { return bytes.Equal(epoch.id, unused.id) })
+		if index < 0 {
+			t.epochs = append(t.epochs, unused)
+		} else {
+			t.epochs[index].tree = unused.tree
+		}
+	}
+	return nil
+}
+
+// sealForLeaf returns an encoded HPKECiphertext.
+func sealForLeaf(encryptionKey []byte, label string, context, plaintext []byte) ([]byte, error) {
+	sealed, err := innerSuite.EncryptWithLabel(encryptionKey, label, context, plaintext)
+	return appendVectors(nil, sealed.KEMOutput, sealed.Ciphertext), err
+}
+
+func openForLeaf(key mls.KeyPair, label string, context, data []byte) ([]byte, error) {
+	sealed, err := decode(label, data, func(d *wire.Decoder) ciphersuite.HPKECiphertext {
+		return ciphersuite.HPKECiphertext{KEMOutput: d.CopyVector(), Ciphertext: d.CopyVector()}
+	})
+	if err != nil {
+		return nil, err
+	}
+	plaintext, err := innerSuite.DecryptWithLabel(key, label, context, sealed)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", mls.ErrDecrypt, label, err)
+	}
+	return plaintext, nil
+}
