@@ -71,6 +71,10 @@ const (
 	MemberReplaced = deviceengine.MemberReplaced
 	// MemberResynced: the user replaced their leaf by external commit, which needs none of its keys.
 	MemberResynced = deviceengine.MemberResynced
+	// MemberEvicted: according to the service, the user has no leaf but may rejoin. From now on this device
+	// deposits the group's message keys for them, so applications should show them as a reader. No commit
+	// causes it, and Event.Sender is empty.
+	MemberEvicted = deviceengine.MemberEvicted
 )
 
 // Send encrypts plaintext for the group and returns once the message is durable in its log.

@@ -46,5 +46,20 @@ lists. Padding to the limit of 32 devices would make all of this four times larg
 ## Limits
 
 Recipients are the X25519 forms of the device keys, so devices enrolled earlier need no new key, but a deposit has no forward secrecy. Senders
-cannot verify the list. A commitment to the device keys in the user's leaf was considered: it would enlarge every leaf, a thief could overwrite it, and a
+cannot verify the keys. A commitment to the device keys in the user's leaf was considered: it would enlarge every leaf, a thief could overwrite it, and a
 member who joins during the eviction never sees that leaf. `docs/security.md` states the consequence.
+
+## Checking the users
+
+At first the list held only keys, so a node could ask any sender for any epoch's keys, and only a log line showed it. Before escrow, reading a
+group took a commit. The list now names users. A device keeps 8 bytes for each removal that it has verified, refuses the users that contradict
+those, and reports the rest. It reports witnessed evictions too, because a leave has the same proposal.
+
+| Way to bind the keys | Verdict |
+|---|---|
+| The issuer signs each device key | No gain: the nodes hold that key |
+| The user's leaf key signs the list | The thief holds that key, and an absent sibling cannot sign a list without the stolen device |
+| Verify an unwitnessed eviction from the old tree | The holder of the issuer key can forge that tree, and a joiner may not read it |
+
+A refused user gets zeros instead of blocking the sender. An honest service is refused in two cases, which cost that user the epoch: the device saw
+a member remove the user and then missed both the next Add and the eviction in a gap, or it has seen over 8,192 other users removed since.

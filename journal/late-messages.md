@@ -46,3 +46,9 @@ which ends their past epochs, so that the transfer fits without a loss.
 A member's row held its last seven joins, and earlier messages were a gap. An unbounded row would be rewritten whole at each
 join. Instead a copy of the row is stored whenever a join leaves it, and expires after one retention period. Only a reader that
 is more than seven joins behind looks for those copies.
+
+## Round trips above a second
+
+A pause was at most 1 s, so that no request outlasted the router's timeout. With a sender at 1.7 s and about 10 joins a second, a test had not ended after 50 s.
+Pauses now reach 5 s. A paused commit gets a conflict after 2 s, and a sender whose pause cannot start within 2 s asks again at its next refusal.
+The same test then ended after 27 s, set-up included. A round trip above 5 s can still starve.

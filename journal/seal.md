@@ -46,7 +46,7 @@ told the account, so the extra round trip overlaps the sibling's.
 Commits that remove a member are not held back for a working sibling, although they can cost it an epoch. A removal is as urgent as a
 refresh, and a lost race still ends in a reservation.
 
-The hourly budget counts the time for which a sender was really waiting, in the leader's memory. A change of leader refills it. Counting from the
+The hourly budget counts the time for which a sender was really waiting, and goes into the member's row after each 6 s of that, so a new leader forgets less than that. Counting from the
 report to done, in the account, was rejected: one revocation without a sibling would use up the budget in groups where nobody had waited.
 
 ## Measurements
@@ -65,7 +65,8 @@ The goal for the sender's wait is three round trips, 150 ms. The transport class
 alternating runs the p99 was 270, 226 and 231 ms with that fault and 183, 164 and 352 ms without it, at a load average of 190. A group whose refresh is already
 queued in the transport is still not moved forward.
 
-Revocations of absent users that follow each other in one group add up: a sender waited 24 s for five users with two devices each, revoked 3 s apart.
+Revocations of absent users that followed each other in one group added up: a sender waited 24 s for five users with two devices each, revoked 3 s apart.
+They now share one timeout. With twelve revocations 2 s apart, the sender used to wait for all, and the whole test now takes 7 s instead of 28.
 
 `TestInterleavingsKeepPromises` now also searches seals against an Add, a creation and a second revocation. As a control, a shard that
 ignores a seal for a user without a row is caught.

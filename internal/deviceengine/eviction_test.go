@@ -2,12 +2,25 @@ package deviceengine_test
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/fixture"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
+
+// evictUser evicts the user of laptop and phone.
+func (h *harness) evictUser(group deviceengine.GroupID, colleague, laptop, phone *fixture.Device) {
+	phone.Disconnect()
+	h.requireSuccess(laptop.Revoke(h.ctx, laptop.ID()))
+	h.waitUntil("the user is evicted", func() bool {
+		h.requireSuccess(colleague.Send(h.ctx, group, nil))
+		members, err := colleague.ListMembers(group)
+		return err == nil && !slices.Contains(members, phone.User())
+	})
+}
 
 func TestDepositsAreRequestedTogetherAndABadOneIsAGap(t *testing.T) {
 	const epochCount = 6
@@ -28,13 +41,7 @@ func TestDepositsAreRequestedTogetherAndABadOneIsAGap(t *testing.T) {
 		}
 	})
 	group := h.createGroup(colleague, phone)
-	phone.Disconnect()
-	h.requireSuccess(laptop.Revoke(h.ctx, laptop.ID()))
-	h.waitUntil("the user is evicted", func() bool {
-		h.requireSuccess(colleague.Send(h.ctx, group, nil))
-		members, err := colleague.ListMembers(group)
-		return err == nil && len(members) == 1
-	})
+	h.evictUser(group, colleague, laptop, phone)
 	for index := range epochCount {
 		h.requireSuccess(colleague.UpdateLeaf(h.ctx, group))
 		h.requireSuccess(colleague.Send(h.ctx, group, fmt.Append(nil, index)))

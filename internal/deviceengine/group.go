@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/deviceengine/storepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -75,6 +76,8 @@ type progress struct {
 	repairTime, updateTime int64
 	// lockoutEpoch, if not zero, is the epoch whose leaves a malformed commit may have locked out.
 	lockoutEpoch uint64
+	// joinSequence is the record after which the device has verified every commit. It is zero from the creation.
+	joinSequence uint64
 }
 
 // groupView is what is known about a group without loading its state.
@@ -208,6 +211,8 @@ type group struct {
 	stateMutex sync.Mutex
 	state      groupState
 	isCached   bool
+	// formerMembers is used only without a store.
+	formerMembers *storepb.FormerMembers
 	// isReused reports a use of the state since its entry in stateCache was appended.
 	isReused atomic.Bool
 

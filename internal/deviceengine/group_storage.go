@@ -1,6 +1,7 @@
 package deviceengine
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/bits"
@@ -213,7 +214,7 @@ func encodeProgress(id GroupID, p progress) store.Change {
 	return encodeChange(progressPrefix+id.String(), &storepb.Progress{
 		Status: uint32(p.status), Sequence: p.sequence, Epoch: p.epoch, RevocationCount: p.revocationCount,
 		CredentialEpoch: p.credentialEpoch, RepairUnixMs: p.repairTime, UpdateUnixMs: p.updateTime, MemberCount: p.memberCount,
-		LockoutEpoch: p.lockoutEpoch,
+		LockoutEpoch: p.lockoutEpoch, JoinSequence: &p.joinSequence,
 	})
 }
 
@@ -223,7 +224,7 @@ func decodeProgress(value []byte) (progress, error) {
 	return progress{
 		status: groupStatus(stored.Status), sequence: stored.Sequence, epoch: stored.Epoch, revocationCount: stored.RevocationCount,
 		credentialEpoch: stored.CredentialEpoch, repairTime: stored.RepairUnixMs, updateTime: stored.UpdateUnixMs, memberCount: stored.MemberCount,
-		lockoutEpoch: stored.LockoutEpoch,
+		lockoutEpoch: stored.LockoutEpoch, joinSequence: *cmp.Or(stored.JoinSequence, &stored.Sequence),
 	}, err
 }
 

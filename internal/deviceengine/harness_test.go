@@ -198,6 +198,8 @@ type proxy struct {
 
 	mutex     sync.Mutex
 	editFrame func(*korvelv1.ServerFrame)
+	// deposit is the device's latest escrow deposit.
+	deposit atomic.Pointer[korvelv1.DepositEscrowRequest]
 }
 
 func (h *harness) startProxy() *proxy {
@@ -251,7 +253,13 @@ func (p *proxy) Exchange(downstream korvelgrpc.Delivery_ExchangeServer) error {
 	}
 	go func() {
 		for {
-			if frame, err := downstream.Recv(); err != nil || upstream.Send(frame) != nil {
+			frame, err := downstream.Recv()
+			for _, request := range frame.GetRequests() {
+				if deposit := request.GetDepositEscrow(); deposit != nil {
+					p.deposit.Store(deposit)
+				}
+			}
+			if err != nil || upstream.Send(frame) != nil {
 				return
 			}
 		}

@@ -285,6 +285,9 @@ func (t *transaction) adoptJoin(joined *joinedState) error {
 		t.reportGap(min(joined.previousMemberSequence, joined.sequence-1))
 	}
 	t.sequence, t.lockoutEpoch = joined.sequence, 0
+	if joined.Group.Epoch() > 0 {
+		t.joinSequence = joined.sequence
+	}
 	t.enterEpoch(joined.Group, ownLeaf, joined.Operation)
 	t.verifyExternalKey(joined.externalKey)
 	if joined.LastResort {

@@ -19,11 +19,13 @@ const (
 	MemberRemovedByService
 	MemberReplaced
 	MemberResynced
+	MemberEvicted
 )
 
 var memberChangeKindNames = map[MemberChangeKind]string{
 	MemberAdded: "added", MemberJoinedExternally: "joined_externally", MemberRemoved: "removed",
 	MemberRemovedByService: "removed_by_service", MemberReplaced: "replaced", MemberResynced: "resynced",
+	MemberEvicted: "evicted",
 }
 
 // String returns the kind's name in snake case.
@@ -89,6 +91,9 @@ func (t *transaction) reportMemberChanges(record *korvelv1.Record, summary *mls.
 		event.Changes = cached.changes
 	} else {
 		event.Changes = listMemberChanges(summary)
+	}
+	if len(summary.Removed) > 0 {
+		t.recordRemovals(event.Changes)
 	}
 	for index := 0; index < len(summary.Removed) && !summary.External; index++ { // The removals come first.
 		if change := event.Changes[index]; change.Kind == MemberRemoved {

@@ -53,16 +53,23 @@ func (g *group) depositEscrow(ctx context.Context, epoch uint64, recipients *kor
 	}
 	defer g.depositCount.Add(1)
 	var messageKeys []byte
+	var isAdmitted []bool
 	err := g.updateActive(func(t *transaction) (err error) {
 		messageKeys, err = t.mls.ExportMessageKeys(epoch)
+		if err == nil {
+			isAdmitted, err = t.admitEvictedUsers(recipients.GetUsers())
+		}
 		return err
 	})
+	if err == nil {
+		err = g.device.writer.Flush(ctx) // The event is durable before the keys leave.
+	}
 	if err != nil {
 		return err
 	}
 	body := &korvelv1.Request_DepositEscrow{}
 	err = g.device.config.Shared.limiter.run(ctx, func() (err error) {
-		body.DepositEscrow, err = escrow.EncryptDeposit(g.id[:], epoch, messageKeys, recipients)
+		body.DepositEscrow, err = escrow.EncryptDepositForUsers(g.id[:], epoch, messageKeys, recipients, isAdmitted)
 		return err
 	})
 	if err != nil {

@@ -7,19 +7,20 @@ const (
 	// Version 2 only adds keys and fields, so a store of version 1 is raised by its next write.
 	storeFormatVersion = 2
 
-	accountKey       = "account"
-	pendingPrefix    = "pending/"
-	keyringPrefix    = "keyring/"
-	membershipPrefix = "membership/"
-	progressPrefix   = "progress/"
-	statePrefix      = "state/"
-	chunkPrefix      = "chunk/"
-	deltaPrefix      = "delta/"
-	sentPrefix       = "sent/"
-	sentCleanupKey   = "sent-cleanup"
-	transferPrefix   = "transfer/"
-	removalPrefix    = "removal/"
-	inboxPrefix      = "inbox/"
+	accountKey          = "account"
+	pendingPrefix       = "pending/"
+	keyringPrefix       = "keyring/"
+	membershipPrefix    = "membership/"
+	progressPrefix      = "progress/"
+	statePrefix         = "state/"
+	chunkPrefix         = "chunk/"
+	deltaPrefix         = "delta/"
+	sentPrefix          = "sent/"
+	sentCleanupKey      = "sent-cleanup"
+	transferPrefix      = "transfer/"
+	removalPrefix       = "removal/"
+	formerMembersPrefix = "former-members/"
+	inboxPrefix         = "inbox/"
 )
 
 // encodeChange returns the change that stores message under key.

@@ -34,5 +34,6 @@ func TestMembershipChangesAreReportedAcrossAnEviction(t *testing.T) {
 	addition := deviceengine.MemberChange{User: newcomer.User(), Kind: deviceengine.MemberAdded}
 	s.requireChanges(s.openDevice("phone", phone.Config.Store), eviction, addition)
 	s.requireChanges(s.colleague, deviceengine.MemberChange{User: s.user, Kind: deviceengine.MemberAdded},
-		eviction, addition, deviceengine.MemberChange{User: s.user, Kind: deviceengine.MemberJoinedExternally})
+		eviction, deviceengine.MemberChange{User: s.user, Kind: deviceengine.MemberEvicted},
+		addition, deviceengine.MemberChange{User: s.user, Kind: deviceengine.MemberJoinedExternally})
 }

@@ -88,6 +88,28 @@ func EncryptDeposit(groupID []byte, epoch uint64, messageKeys []byte, recipients
 	return request, err
 }
 
+// EncryptDepositForUsers is EncryptDeposit, but the wrapped keys of recipients.Users[i] are zeros unless
+// isAdmitted[i] is set, as are those that belong to no user.
+func EncryptDepositForUsers(
+	groupID []byte, epoch uint64, messageKeys []byte, recipients *korvelv1.EscrowRecipients, isAdmitted []bool,
+) (*korvelv1.DepositEscrowRequest, error) {
+	request, err := EncryptDeposit(groupID, epoch, messageKeys, recipients)
+	if err != nil {
+		return nil, err
+	}
+	wrappedKeys := request.WrappedKeys
+	request.WrappedKeys = slices.Repeat([][]byte{make([]byte, WrappedKeyBytes)}, len(wrappedKeys))
+	start := 0
+	for index, user := range recipients.GetUsers() {
+		end := start + int(min(user.KeyCount, uint32(len(wrappedKeys)-start)))
+		if isAdmitted[index] {
+			copy(request.WrappedKeys[start:end], wrappedKeys[start:end])
+		}
+		start = end
+	}
+	return request, nil
+}
+
 // DecryptDeposit returns the message keys in deposit.
 func DecryptDeposit(groupID []byte, epoch uint64, deviceKey ed25519.PrivateKey, deposit *korvelv1.GetEscrowResponse) ([]byte, error) {
 	wrapped, context := deposit.GetWrappedKey(), buildContext(groupID, epoch)

@@ -60,17 +60,23 @@ type EscrowUsers struct {
 }
 
 type escrowUser struct {
-	name       string
-	deviceKeys [][]byte
+	name             string
+	deviceKeys       [][]byte
+	evictionSequence uint64
 }
 
 // ListEscrowUsers returns those for whom a deposit must be made now.
 func (v *View) ListEscrowUsers(id ID) *EscrowUsers {
 	list, prefix := &EscrowUsers{version: v.GetGroup(id).GetRecipientsVersion()}, escrowUserTable.buildPrefix(id)
 	v.scanPrefix(prefix, func(key, value []byte) {
-		user := escrowUser{string(key[len(prefix):]), decodeRow[grouppb.Minimum](v, value).DeviceKeys}
+		user := escrowUser{name: string(key[len(prefix):]), deviceKeys: decodeRow[grouppb.Minimum](v, value).DeviceKeys}
 		list.users = append(list.users, user)
 	})
+	for index, user := range list.users {
+		if spans := v.GetMember(id, user.name).GetSpans(); len(spans) > 0 {
+			list.users[index].evictionSequence = spans[len(spans)-1].LastSequence
+		}
+	}
 	return list
 }
 
@@ -78,7 +84,10 @@ func (v *View) ListEscrowUsers(id ID) *EscrowUsers {
 func (l *EscrowUsers) NewRefusal(cache *RecipientCache) *korvelv1.Error {
 	recipients := &korvelv1.EscrowRecipients{Version: l.version}
 	for _, user := range l.users {
-		recipients.Keys = append(recipients.Keys, cache.listRecipients(user)...)
+		keys := cache.listRecipients(user)
+		recipients.Keys = append(recipients.Keys, keys...)
+		recipients.Users = append(recipients.Users,
+			&korvelv1.EvictedUser{User: user.name, EvictionSequence: user.evictionSequence, KeyCount: uint32(len(keys))})
 	}
 	refusal := korvelv1.Errorf(korvelv1.Error_ESCROW_REQUIRED, "the epoch's keys are not deposited for the evicted users")
 	refusal.EscrowRecipients = recipients

@@ -371,6 +371,69 @@ func (x *EpochTransfer) GetReplacedLeaves() []*ReplacedLeaf {
 	return nil
 }
 
+// FormerMembers is what the device knows of the users who have lost their leaf in one group.
+type FormerMembers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first: 62 bits of the user's SHA-256 digest, and the user's state in the low two bits.
+	Entries     []uint64 `protobuf:"fixed64,1,rep,packed,name=entries,proto3" json:"entries,omitempty"`
+	IsTruncated bool     `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// Progress.join_sequence at the latest deposit.
+	DepositJoinSequence uint64 `protobuf:"varint,3,opt,name=deposit_join_sequence,json=depositJoinSequence,proto3" json:"deposit_join_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *FormerMembers) Reset() {
+	*x = FormerMembers{}
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerMembers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerMembers) ProtoMessage() {}
+
+func (x *FormerMembers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerMembers.ProtoReflect.Descriptor instead.
+func (*FormerMembers) Descriptor() ([]byte, []int) {
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FormerMembers) GetEntries() []uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *FormerMembers) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
+func (x *FormerMembers) GetDepositJoinSequence() uint64 {
+	if x != nil {
+		return x.DepositJoinSequence
+	}
+	return 0
+}
+
 // Progress is the part of a group's state that is read at start.
 type Progress struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -383,13 +446,15 @@ type Progress struct {
 	UpdateUnixMs    int64                  `protobuf:"varint,7,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	MemberCount     uint32                 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	LockoutEpoch    uint64                 `protobuf:"varint,9,opt,name=lockout_epoch,json=lockoutEpoch,proto3" json:"lockout_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent in format version 1.
+	JoinSequence  *uint64 `protobuf:"varint,15,opt,name=join_sequence,json=joinSequence,proto3,oneof" json:"join_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +466,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +479,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Progress) GetStatus() uint32 {
@@ -480,6 +545,13 @@ func (x *Progress) GetLockoutEpoch() uint64 {
 	return 0
 }
 
+func (x *Progress) GetJoinSequence() uint64 {
+	if x != nil && x.JoinSequence != nil {
+		return *x.JoinSequence
+	}
+	return 0
+}
+
 // GroupState is the part of a group's state that is read on first use.
 type GroupState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -497,7 +569,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +581,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +594,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupState) GetMlsState() []byte {
@@ -579,7 +651,7 @@ type SentMessage struct {
 
 func (x *SentMessage) Reset() {
 	*x = SentMessage{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +663,7 @@ func (x *SentMessage) String() string {
 func (*SentMessage) ProtoMessage() {}
 
 func (x *SentMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +676,7 @@ func (x *SentMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SentMessage.ProtoReflect.Descriptor instead.
 func (*SentMessage) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SentMessage) GetDigest() []byte {
@@ -645,7 +717,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +729,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +742,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Event) GetKind() uint32 {
@@ -746,7 +818,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +830,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +843,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -804,7 +876,7 @@ type TransferredGroup struct {
 
 func (x *TransferredGroup) Reset() {
 	*x = TransferredGroup{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +888,7 @@ func (x *TransferredGroup) String() string {
 func (*TransferredGroup) ProtoMessage() {}
 
 func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +901,7 @@ func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferredGroup.ProtoReflect.Descriptor instead.
 func (*TransferredGroup) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TransferredGroup) GetSequence() uint64 {
@@ -884,7 +956,7 @@ type IdempotentSend struct {
 
 func (x *IdempotentSend) Reset() {
 	*x = IdempotentSend{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +968,7 @@ func (x *IdempotentSend) String() string {
 func (*IdempotentSend) ProtoMessage() {}
 
 func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +981,7 @@ func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotentSend.ProtoReflect.Descriptor instead.
 func (*IdempotentSend) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IdempotentSend) GetPlaintextMac() []byte {
@@ -993,7 +1065,11 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x0eencryption_key\x18\x02 \x01(\fR\rencryptionKey\x12#\n" +
 	"\rsealed_epochs\x18\x03 \x03(\fR\fsealedEpochs\"[\n" +
 	"\rEpochTransfer\x12J\n" +
-	"\x0freplaced_leaves\x18\x01 \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\"\xbe\x02\n" +
+	"\x0freplaced_leaves\x18\x01 \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\"\x80\x01\n" +
+	"\rFormerMembers\x12\x18\n" +
+	"\aentries\x18\x01 \x03(\x06R\aentries\x12!\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x122\n" +
+	"\x15deposit_join_sequence\x18\x03 \x01(\x04R\x13depositJoinSequence\"\xfa\x02\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -1003,7 +1079,9 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x0erepair_unix_ms\x18\x06 \x01(\x03R\frepairUnixMs\x12$\n" +
 	"\x0eupdate_unix_ms\x18\a \x01(\x03R\fupdateUnixMs\x12!\n" +
 	"\fmember_count\x18\b \x01(\rR\vmemberCount\x12#\n" +
-	"\rlockout_epoch\x18\t \x01(\x04R\flockoutEpoch\"\xfb\x01\n" +
+	"\rlockout_epoch\x18\t \x01(\x04R\flockoutEpoch\x12(\n" +
+	"\rjoin_sequence\x18\x0f \x01(\x04H\x00R\fjoinSequence\x88\x01\x01B\x10\n" +
+	"\x0e_join_sequence\"\xfb\x01\n" +
 	"\n" +
 	"GroupState\x12\x1b\n" +
 	"\tmls_state\x18\x01 \x01(\fR\bmlsState\x12\x1c\n" +
@@ -1062,28 +1140,29 @@ func file_internal_deviceengine_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_deviceengine_storepb_store_proto_rawDescData
 }
 
-var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_deviceengine_storepb_store_proto_goTypes = []any{
 	(*Account)(nil),          // 0: korvel.device.store.Account
 	(*ReplacedLeaf)(nil),     // 1: korvel.device.store.ReplacedLeaf
 	(*EpochTransfer)(nil),    // 2: korvel.device.store.EpochTransfer
-	(*Progress)(nil),         // 3: korvel.device.store.Progress
-	(*GroupState)(nil),       // 4: korvel.device.store.GroupState
-	(*SentMessage)(nil),      // 5: korvel.device.store.SentMessage
-	(*Event)(nil),            // 6: korvel.device.store.Event
-	(*MemberChange)(nil),     // 7: korvel.device.store.MemberChange
-	(*TransferredGroup)(nil), // 8: korvel.device.store.TransferredGroup
-	(*IdempotentSend)(nil),   // 9: korvel.device.store.IdempotentSend
-	nil,                      // 10: korvel.device.store.Account.EpochStartUnixMsEntry
-	nil,                      // 11: korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	(*FormerMembers)(nil),    // 3: korvel.device.store.FormerMembers
+	(*Progress)(nil),         // 4: korvel.device.store.Progress
+	(*GroupState)(nil),       // 5: korvel.device.store.GroupState
+	(*SentMessage)(nil),      // 6: korvel.device.store.SentMessage
+	(*Event)(nil),            // 7: korvel.device.store.Event
+	(*MemberChange)(nil),     // 8: korvel.device.store.MemberChange
+	(*TransferredGroup)(nil), // 9: korvel.device.store.TransferredGroup
+	(*IdempotentSend)(nil),   // 10: korvel.device.store.IdempotentSend
+	nil,                      // 11: korvel.device.store.Account.EpochStartUnixMsEntry
+	nil,                      // 12: korvel.device.store.TransferredGroup.SeenRemovalsEntry
 }
 var file_internal_deviceengine_storepb_store_proto_depIdxs = []int32{
-	10, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
+	11, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
 	1,  // 1: korvel.device.store.Account.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
 	1,  // 2: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
-	5,  // 3: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
-	7,  // 4: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
-	11, // 5: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	6,  // 3: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
+	8,  // 4: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
+	12, // 5: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -1096,13 +1175,14 @@ func file_internal_deviceengine_storepb_store_proto_init() {
 	if File_internal_deviceengine_storepb_store_proto != nil {
 		return
 	}
+	file_internal_deviceengine_storepb_store_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_deviceengine_storepb_store_proto_rawDesc), len(file_internal_deviceengine_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

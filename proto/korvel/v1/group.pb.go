@@ -129,7 +129,7 @@ func (x GetJoinResponse_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetJoinResponse_Kind.Descriptor instead.
 func (GetJoinResponse_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{24, 0}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Record is one entry of a group's log. Sequences are consecutive from the creation, except before a
@@ -1310,9 +1310,11 @@ func (x *AwaitUnsealResponse) GetCommitRequired() bool {
 
 // EscrowRecipients lists X25519 keys: those of the evicted users' surviving devices, and padding.
 type EscrowRecipients struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Keys    [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The owners of keys, in order.
+	Users         []*EvictedUser `protobuf:"bytes,3,rep,name=users,proto3" json:"users,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1361,6 +1363,74 @@ func (x *EscrowRecipients) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *EscrowRecipients) GetUsers() []*EvictedUser {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+type EvictedUser struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// The commit that removed the user's leaf.
+	EvictionSequence uint64 `protobuf:"varint,2,opt,name=eviction_sequence,json=evictionSequence,proto3" json:"eviction_sequence,omitempty"`
+	KeyCount         uint32 `protobuf:"varint,3,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *EvictedUser) Reset() {
+	*x = EvictedUser{}
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvictedUser) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvictedUser) ProtoMessage() {}
+
+func (x *EvictedUser) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvictedUser.ProtoReflect.Descriptor instead.
+func (*EvictedUser) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *EvictedUser) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *EvictedUser) GetEvictionSequence() uint64 {
+	if x != nil {
+		return x.EvictionSequence
+	}
+	return 0
+}
+
+func (x *EvictedUser) GetKeyCount() uint32 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
 // DepositEscrowRequest stores the message keys of an epoch for the evicted users. The first deposit
 // of an epoch counts. One for an outdated recipients_version has no effect.
 type DepositEscrowRequest struct {
@@ -1377,7 +1447,7 @@ type DepositEscrowRequest struct {
 
 func (x *DepositEscrowRequest) Reset() {
 	*x = DepositEscrowRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1459,7 @@ func (x *DepositEscrowRequest) String() string {
 func (*DepositEscrowRequest) ProtoMessage() {}
 
 func (x *DepositEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1472,7 @@ func (x *DepositEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositEscrowRequest.ProtoReflect.Descriptor instead.
 func (*DepositEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{18}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DepositEscrowRequest) GetEpoch() uint64 {
@@ -1443,7 +1513,7 @@ type GetEscrowRequest struct {
 
 func (x *GetEscrowRequest) Reset() {
 	*x = GetEscrowRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1525,7 @@ func (x *GetEscrowRequest) String() string {
 func (*GetEscrowRequest) ProtoMessage() {}
 
 func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1538,7 @@ func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetEscrowRequest) GetEpoch() uint64 {
@@ -1488,7 +1558,7 @@ type GetEscrowResponse struct {
 
 func (x *GetEscrowResponse) Reset() {
 	*x = GetEscrowResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1570,7 @@ func (x *GetEscrowResponse) String() string {
 func (*GetEscrowResponse) ProtoMessage() {}
 
 func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1583,7 @@ func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
 func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetEscrowResponse) GetMessageKeys() []byte {
@@ -1549,7 +1619,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1631,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1644,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FetchRequest) GetAfterSequence() uint64 {
@@ -1629,7 +1699,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1711,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1724,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FetchResponse) GetRecords() []*Record {
@@ -1705,7 +1775,7 @@ type GetJoinRequest struct {
 
 func (x *GetJoinRequest) Reset() {
 	*x = GetJoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1787,7 @@ func (x *GetJoinRequest) String() string {
 func (*GetJoinRequest) ProtoMessage() {}
 
 func (x *GetJoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1800,7 @@ func (x *GetJoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJoinRequest.ProtoReflect.Descriptor instead.
 func (*GetJoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{23}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetJoinRequest) GetOmitTree() bool {
@@ -1776,7 +1846,7 @@ type GetJoinResponse struct {
 
 func (x *GetJoinResponse) Reset() {
 	*x = GetJoinResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1858,7 @@ func (x *GetJoinResponse) String() string {
 func (*GetJoinResponse) ProtoMessage() {}
 
 func (x *GetJoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1871,7 @@ func (x *GetJoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJoinResponse.ProtoReflect.Descriptor instead.
 func (*GetJoinResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{24}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetJoinResponse) GetKind() GetJoinResponse_Kind {
@@ -1897,7 +1967,7 @@ type GetTreeRequest struct {
 
 func (x *GetTreeRequest) Reset() {
 	*x = GetTreeRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +1979,7 @@ func (x *GetTreeRequest) String() string {
 func (*GetTreeRequest) ProtoMessage() {}
 
 func (x *GetTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +1992,7 @@ func (x *GetTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTreeRequest.ProtoReflect.Descriptor instead.
 func (*GetTreeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{25}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetTreeRequest) GetEpoch() uint64 {
@@ -1942,7 +2012,7 @@ type GetTreeResponse struct {
 
 func (x *GetTreeResponse) Reset() {
 	*x = GetTreeResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2024,7 @@ func (x *GetTreeResponse) String() string {
 func (*GetTreeResponse) ProtoMessage() {}
 
 func (x *GetTreeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2037,7 @@ func (x *GetTreeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTreeResponse.ProtoReflect.Descriptor instead.
 func (*GetTreeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{26}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetTreeResponse) GetTree() []byte {
@@ -1999,7 +2069,7 @@ type GetGroupInfoRequest struct {
 
 func (x *GetGroupInfoRequest) Reset() {
 	*x = GetGroupInfoRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2081,7 @@ func (x *GetGroupInfoRequest) String() string {
 func (*GetGroupInfoRequest) ProtoMessage() {}
 
 func (x *GetGroupInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2094,7 @@ func (x *GetGroupInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupInfoRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{27}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetGroupInfoRequest) GetPruned() bool {
@@ -2061,7 +2131,7 @@ type GetGroupInfoResponse struct {
 
 func (x *GetGroupInfoResponse) Reset() {
 	*x = GetGroupInfoResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2143,7 @@ func (x *GetGroupInfoResponse) String() string {
 func (*GetGroupInfoResponse) ProtoMessage() {}
 
 func (x *GetGroupInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2156,7 @@ func (x *GetGroupInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetGroupInfoResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{28}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetGroupInfoResponse) GetGroupInfo() []byte {
@@ -2145,7 +2215,7 @@ type LeaseRepairRequest struct {
 
 func (x *LeaseRepairRequest) Reset() {
 	*x = LeaseRepairRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2227,7 @@ func (x *LeaseRepairRequest) String() string {
 func (*LeaseRepairRequest) ProtoMessage() {}
 
 func (x *LeaseRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2240,7 @@ func (x *LeaseRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRepairRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRepairRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{29}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LeaseRepairRequest) GetAfterSequence() uint64 {
@@ -2222,7 +2292,7 @@ type LeaseRepairResponse struct {
 
 func (x *LeaseRepairResponse) Reset() {
 	*x = LeaseRepairResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2304,7 @@ func (x *LeaseRepairResponse) String() string {
 func (*LeaseRepairResponse) ProtoMessage() {}
 
 func (x *LeaseRepairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2317,7 @@ func (x *LeaseRepairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRepairResponse.ProtoReflect.Descriptor instead.
 func (*LeaseRepairResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{30}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LeaseRepairResponse) GetGranted() bool {
@@ -2287,7 +2357,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[31]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2369,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[31]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2382,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{31}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{32}
 }
 
 // CancelRejoinRequest removes an evicted user, who has no leaf for a commit to remove.
@@ -2325,7 +2395,7 @@ type CancelRejoinRequest struct {
 
 func (x *CancelRejoinRequest) Reset() {
 	*x = CancelRejoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[32]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2407,7 @@ func (x *CancelRejoinRequest) String() string {
 func (*CancelRejoinRequest) ProtoMessage() {}
 
 func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[32]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2420,7 @@ func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRejoinRequest.ProtoReflect.Descriptor instead.
 func (*CancelRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{32}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CancelRejoinRequest) GetUser() string {
@@ -2463,10 +2533,15 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x13AwaitUnsealResponse\x120\n" +
 	"\x06missed\x18\x01 \x01(\v2\x18.korvel.v1.FetchResponseR\x06missed\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\bR\x06sealed\x12'\n" +
-	"\x0fcommit_required\x18\x03 \x01(\bR\x0ecommitRequired\"@\n" +
+	"\x0fcommit_required\x18\x03 \x01(\bR\x0ecommitRequired\"n\n" +
 	"\x10EscrowRecipients\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xa1\x01\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12,\n" +
+	"\x05users\x18\x03 \x03(\v2\x16.korvel.v1.EvictedUserR\x05users\"k\n" +
+	"\vEvictedUser\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12+\n" +
+	"\x11eviction_sequence\x18\x02 \x01(\x04R\x10evictionSequence\x12\x1b\n" +
+	"\tkey_count\x18\x03 \x01(\rR\bkeyCount\"\xa1\x01\n" +
 	"\x14DepositEscrowRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\x12recipients_version\x18\x02 \x01(\x04R\x11recipientsVersion\x12!\n" +
@@ -2566,7 +2641,7 @@ func file_proto_korvel_v1_group_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_group_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(Record_Kind)(0),             // 0: korvel.v1.Record.Kind
 	(GetJoinResponse_Kind)(0),    // 1: korvel.v1.GetJoinResponse.Kind
@@ -2588,22 +2663,23 @@ var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(*AwaitUnsealRequest)(nil),   // 17: korvel.v1.AwaitUnsealRequest
 	(*AwaitUnsealResponse)(nil),  // 18: korvel.v1.AwaitUnsealResponse
 	(*EscrowRecipients)(nil),     // 19: korvel.v1.EscrowRecipients
-	(*DepositEscrowRequest)(nil), // 20: korvel.v1.DepositEscrowRequest
-	(*GetEscrowRequest)(nil),     // 21: korvel.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),    // 22: korvel.v1.GetEscrowResponse
-	(*FetchRequest)(nil),         // 23: korvel.v1.FetchRequest
-	(*FetchResponse)(nil),        // 24: korvel.v1.FetchResponse
-	(*GetJoinRequest)(nil),       // 25: korvel.v1.GetJoinRequest
-	(*GetJoinResponse)(nil),      // 26: korvel.v1.GetJoinResponse
-	(*GetTreeRequest)(nil),       // 27: korvel.v1.GetTreeRequest
-	(*GetTreeResponse)(nil),      // 28: korvel.v1.GetTreeResponse
-	(*GetGroupInfoRequest)(nil),  // 29: korvel.v1.GetGroupInfoRequest
-	(*GetGroupInfoResponse)(nil), // 30: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairRequest)(nil),   // 31: korvel.v1.LeaseRepairRequest
-	(*LeaseRepairResponse)(nil),  // 32: korvel.v1.LeaseRepairResponse
-	(*LeaveRequest)(nil),         // 33: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),  // 34: korvel.v1.CancelRejoinRequest
-	nil,                          // 35: korvel.v1.LeaseRepairRequest.SeenRemovalsEntry
+	(*EvictedUser)(nil),          // 20: korvel.v1.EvictedUser
+	(*DepositEscrowRequest)(nil), // 21: korvel.v1.DepositEscrowRequest
+	(*GetEscrowRequest)(nil),     // 22: korvel.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),    // 23: korvel.v1.GetEscrowResponse
+	(*FetchRequest)(nil),         // 24: korvel.v1.FetchRequest
+	(*FetchResponse)(nil),        // 25: korvel.v1.FetchResponse
+	(*GetJoinRequest)(nil),       // 26: korvel.v1.GetJoinRequest
+	(*GetJoinResponse)(nil),      // 27: korvel.v1.GetJoinResponse
+	(*GetTreeRequest)(nil),       // 28: korvel.v1.GetTreeRequest
+	(*GetTreeResponse)(nil),      // 29: korvel.v1.GetTreeResponse
+	(*GetGroupInfoRequest)(nil),  // 30: korvel.v1.GetGroupInfoRequest
+	(*GetGroupInfoResponse)(nil), // 31: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairRequest)(nil),   // 32: korvel.v1.LeaseRepairRequest
+	(*LeaseRepairResponse)(nil),  // 33: korvel.v1.LeaseRepairResponse
+	(*LeaveRequest)(nil),         // 34: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),  // 35: korvel.v1.CancelRejoinRequest
+	nil,                          // 36: korvel.v1.LeaseRepairRequest.SeenRemovalsEntry
 }
 var file_proto_korvel_v1_group_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Record.kind:type_name -> korvel.v1.Record.Kind
@@ -2616,15 +2692,16 @@ var file_proto_korvel_v1_group_proto_depIdxs = []int32{
 	14, // 7: korvel.v1.CommitResponse.conflict:type_name -> korvel.v1.Conflict
 	2,  // 8: korvel.v1.Conflict.records:type_name -> korvel.v1.Record
 	2,  // 9: korvel.v1.Conflict.proposals:type_name -> korvel.v1.Record
-	24, // 10: korvel.v1.AwaitUnsealResponse.missed:type_name -> korvel.v1.FetchResponse
-	2,  // 11: korvel.v1.FetchResponse.records:type_name -> korvel.v1.Record
-	1,  // 12: korvel.v1.GetJoinResponse.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	35, // 13: korvel.v1.LeaseRepairRequest.seen_removals:type_name -> korvel.v1.LeaseRepairRequest.SeenRemovalsEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	25, // 10: korvel.v1.AwaitUnsealResponse.missed:type_name -> korvel.v1.FetchResponse
+	20, // 11: korvel.v1.EscrowRecipients.users:type_name -> korvel.v1.EvictedUser
+	2,  // 12: korvel.v1.FetchResponse.records:type_name -> korvel.v1.Record
+	1,  // 13: korvel.v1.GetJoinResponse.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	36, // 14: korvel.v1.LeaseRepairRequest.seen_removals:type_name -> korvel.v1.LeaseRepairRequest.SeenRemovalsEntry
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_group_proto_init() }
@@ -2638,7 +2715,7 @@ func file_proto_korvel_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_group_proto_rawDesc), len(file_proto_korvel_v1_group_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
