@@ -29,6 +29,7 @@ import (
 	"korvel.example/korvel/internal/group/groupservice"
 	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/push"
+	"korvel.example/korvel/internal/resourceusage"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/rafthost"
@@ -238,11 +239,24 @@ func (n *node) buildFactories(accounts accountservice.Config, groups groupservic
 	return hook.WrapAccountFactory(accountservice.NewFactory(accounts)), hook.WrapGroupFactory(groupservice.NewFactory(groups))
 }
 
+// computeLimits lowers limits.max_connections to what the limit of open files leaves for clients.
+func (n *node) computeLimits() gateway.Limits {
+	limits, files := n.config.Limits.WithDefaults(), resourceusage.ReadFileBudget()
+	if n.config.GatewayOnly {
+		files.ClientCount += files.TableCount
+	}
+	if limits.MaxConnections > int64(files.ClientCount) {
+		limits.MaxConnections = int64(files.ClientCount)
+		n.logger.Warn("RLIMIT_NOFILE lowers limits.max_connections", "max_connections", limits.MaxConnections)
+	}
+	return limits
+}
+
 func (n *node) startServers(listener net.Listener) error {
 	n.gateway = gateway.Start(gateway.Config{
 		Router: n.member.Router(), Link: n.member.GetLink(), Pacer: n.member.Pacer(),
 		IsIsolated: n.member.IsIsolated, GetLoadState: n.member.GetLoadState, ExchangePushLag: n.member.ExchangePushLag,
-		BuildHello: n.secrets.buildHello, Limits: n.config.Limits, CoreCount: runtime.GOMAXPROCS(0),
+		BuildHello: n.secrets.buildHello, Limits: n.computeLimits(), CoreCount: runtime.GOMAXPROCS(0),
 		Zone: n.member.GetZone(), ClientAddress: n.config.getClientAddress(),
 		MaxPushDelay: cmp.Or(n.config.Service.MaxPushDelay.Duration, defaultMaxPushDelay), Retention: n.config.Service.Retention.Duration,
 	})

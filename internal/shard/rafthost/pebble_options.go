@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"korvel.example/korvel/internal/resourceusage"
 )
 
 func buildPebbleOptions(config HostConfig, disk *stateFS) *pebble.Options {
@@ -16,7 +18,7 @@ func buildPebbleOptions(config HostConfig, disk *stateFS) *pebble.Options {
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   int64(config.BlockCacheBytes),
-		MaxOpenFiles:                4096,
+		MaxOpenFiles:                resourceusage.ReadFileBudget().TableCount,
 		MemTableSize:                uint64(config.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       12,
