@@ -3,6 +3,7 @@ package deviceengine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 
 // maxReplenishDelay spreads the siblings' reactions to a low pool, so that usually one uploads.
 const maxReplenishDelay = 500 * time.Millisecond
+
+const maxUploadWait = 10 * time.Second
 
 // LastResortLifetime bounds how long a user with no device online can be invited.
 const LastResortLifetime = 360 * 24 * time.Hour
@@ -30,6 +33,22 @@ type KeyPackage struct {
 // ClaimKeyPackage takes one of user's KeyPackages. A revocation by that user voids it.
 func (d *Device) ClaimKeyPackage(ctx context.Context, user string) (*KeyPackage, error) {
 	return d.claimKeyPackage(ctx, user, 0)
+}
+
+// claimAfterUpload is claimKeyPackage, but waits up to maxUploadWait for a connected user to replace the
+// KeyPackages that a revocation or a restore has voided.
+func (d *Device) claimAfterUpload(ctx context.Context, user string, minCredentialEpoch uint64) (*KeyPackage, error) {
+	for deadline := time.Now().Add(maxUploadWait); ; {
+		claimed, err := d.claimKeyPackage(ctx, user, minCredentialEpoch)
+		refusal, _ := errors.AsType[*korvelv1.Error](err)
+		delay := time.Duration(refusal.GetRetryAfterMs()) * time.Millisecond
+		if refusal.GetCode() != korvelv1.Error_NO_KEY_PACKAGE || delay == 0 || time.Until(deadline) < delay {
+			return claimed, err
+		}
+		if err := backoff.Sleep(ctx, delay); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (d *Device) claimKeyPackage(ctx context.Context, user string, minCredentialEpoch uint64) (*KeyPackage, error) {

@@ -139,7 +139,7 @@ func (d *Device) claimAndCommit(ctx context.Context, id GroupID, users []string,
 	claimCounts := make([]int, len(users))
 	claim := func(ctx context.Context, index int) (err error) {
 		claimCounts[index]++
-		change.Add[index], err = d.claimKeyPackage(ctx, users[index], minCredentialEpochs[users[index]])
+		change.Add[index], err = d.claimAfterUpload(ctx, users[index], minCredentialEpochs[users[index]])
 		return err
 	}
 	if err := runParallel(ctx, len(users), maxSmallCalls, claim); err != nil {

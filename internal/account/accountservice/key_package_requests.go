@@ -1,6 +1,7 @@
 package accountservice
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	claimBurst      = 4096
 	claimsPerSecond = 20
 )
+
+// uploadRetryDelayMs tells a claimer that the user has a connected device, which is about to upload.
+const uploadRetryDelayMs = 200
 
 // anyName is the target of the claims whose user must be looked up.
 const anyName = "*"
@@ -52,6 +56,10 @@ func (c deviceCall) claimKeyPackage(request *korvelv1.ClaimKeyPackageRequest) (*
 		return nil, err
 	}
 	result, err := c.proposeAsCaller(&accountpb.Command{Body: &accountpb.Command_Claim{Claim: request}})
+	if refusal, _ := errors.AsType[*korvelv1.Error](err); refusal.GetCode() == korvelv1.Error_NO_KEY_PACKAGE &&
+		c.config.IsOnline(c.replica.ShardID(), request.User) {
+		refusal.RetryAfterMs = uploadRetryDelayMs
+	}
 	if err != nil {
 		return nil, err
 	}
