@@ -150,6 +150,7 @@ func (c *connection) run(client *Client) {
 			continue // The sessions subscribe again on the current connection.
 		}
 		client.dispatchPushes(frame)
+		c.offerHomes(frame.HomeAddresses)
 	}
 }
 

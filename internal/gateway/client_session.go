@@ -23,9 +23,11 @@ type clientSession struct {
 	id         uint32
 	// acceptsHomes is AuthenticateRequest.accepts_home_addresses.
 	acceptsHomes bool
-	subscriber   *fanout.Subscriber
-	usage        flowcontrol.Usage
-	meter        atomic.Pointer[byteMeter] // nil until getMeter
+	// homesDigest identifies the latest home addresses.
+	homesDigest atomic.Uint64
+	subscriber  *fanout.Subscriber
+	usage       flowcontrol.Usage
+	meter       atomic.Pointer[byteMeter] // nil until getMeter
 }
 
 // openAndFollow opens s, subscribes it to its account if its device is active, and calls finish.

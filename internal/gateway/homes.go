@@ -1,9 +1,21 @@
 package gateway
 
-import "korvel.example/korvel/internal/gateway/affinity"
+import (
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"korvel.example/korvel/internal/gateway/affinity"
+	"korvel.example/korvel/internal/gateway/session"
+	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/wirefield"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+var fieldHomeAddresses = wirefield.FindNumber(&korvelv1.ServerFrame{}, "home_addresses")
 
 func (s *clientSession) describeForAffinity() affinity.Session {
-	return affinity.Session{Organization: s.GetOrganization(), User: s.User, AcceptsHomes: s.acceptsHomes}
+	return affinity.Session{Organization: s.GetOrganization(), User: s.User, AcceptsHomes: s.acceptsHomes, Client: s}
 }
 
 // assignHomes returns AuthenticateResponse.home_addresses for s, which is active.
@@ -12,7 +24,25 @@ func (s *clientSession) assignHomes() []string {
 	if isElsewhere {
 		s.subscriber.MarkRedirected()
 	}
+	s.homesDigest.Store(xxhash.Sum64String(strings.Join(addresses, " ")))
 	return addresses
+}
+
+// UpdateHomes implements affinity.Client.
+func (s *clientSession) UpdateHomes() {
+	previousDigest := s.homesDigest.Load()
+	addresses := s.assignHomes()
+	if s.homesDigest.Load() == previousDigest || !s.IsServable(session.ReadClock()) {
+		return
+	}
+	o := &s.connection.outbox
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.endFrameLocked() // The list must be in one frame.
+	for _, address := range addresses {
+		o.appendField(traffic.Interactive, fieldHomeAddresses, []byte(address), nil)
+	}
+	o.startWriter()
 }
 
 func (g *Gateway) visitActiveSessions(yield func(affinity.Session) bool) {

@@ -43,11 +43,11 @@ type service struct {
 
 // stream is one gateway's subscription during one leadership.
 type stream struct {
-	node             shard.NodeID
-	id               uint64
-	topics           map[Topic]struct{}
-	headerOnlyTopics map[Topic]bool
-	requestNumber    uint64
+	node shard.NodeID
+	id   uint64
+	// topics holds the followed topics. Those whose value is true get no bodies.
+	topics        map[Topic]bool
+	requestNumber uint64
 	// minPosition is that of the latest FollowResponse. A read that starts below it is not held.
 	minPosition uint64
 	expiry      *time.Timer
@@ -65,10 +65,14 @@ func (s *stream) isFollowing(topic Topic) bool {
 
 func (s *stream) omitBodies(headerOnlyTopics, completeTopics []Topic) {
 	for _, topic := range headerOnlyTopics {
-		s.headerOnlyTopics[topic] = true
+		if s.isFollowing(topic) {
+			s.topics[topic] = true
+		}
 	}
 	for _, topic := range completeTopics {
-		delete(s.headerOnlyTopics, topic)
+		if s.topics[topic] {
+			s.topics[topic] = false
+		}
 	}
 }
 
@@ -121,11 +125,10 @@ func (s *service) findStream(id uint64) *stream {
 }
 
 func (s *service) openStream(leadership context.Context, node shard.NodeID, request *servicepb.OpenStreamRequest) *servicepb.OpenStreamResponse {
-	opened := &stream{node: node, id: request.StreamId, topics: make(map[Topic]struct{}, len(request.Topics))}
+	opened := &stream{node: node, id: request.StreamId, topics: make(map[Topic]bool, len(request.Topics))}
 	for _, topic := range request.Topics {
-		opened.topics[topic] = struct{}{}
+		opened.topics[topic] = false
 	}
-	opened.headerOnlyTopics = make(map[Topic]bool, len(request.HeaderOnlyTopics))
 	opened.omitBodies(request.HeaderOnlyTopics, nil)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -212,8 +215,8 @@ func (s *service) answerRead(target *stream, isExpired bool) {
 		if len(events) >= maxReadBytes {
 			break
 		}
-		isFollowed := target.isFollowing(event.topic)
-		if isFollowed && !target.headerOnlyTopics[event.topic] && now-event.appendTime <= maxBodyAge {
+		isHeaderOnly, isFollowed := target.topics[event.topic]
+		if isFollowed && !isHeaderOnly && now-event.appendTime <= maxBodyAge {
 			events = wirefield.AppendMessage(events, fieldEvents, event.header, event.body)
 		} else if isFollowed || event.isBroadcast {
 			events = wirefield.AppendMessage(events, fieldEvents, event.header, nil)
@@ -262,7 +265,9 @@ func (s *service) changeTopics(request *servicepb.FollowRequest) *stream {
 		delete(target.topics, topic)
 	}
 	for _, topic := range followed {
-		target.topics[topic] = struct{}{}
+		if !target.isFollowing(topic) {
+			target.topics[topic] = false
+		}
 	}
 	return target
 }

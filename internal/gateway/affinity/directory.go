@@ -20,6 +20,8 @@ const (
 	hintInterval    = 250 * time.Millisecond
 	maxUsersPerHint = 1024
 	homeRetention   = 14 * 24 * time.Hour
+	// After a change of the plan, clients are told over this many reports, so that they move gradually.
+	updateReportCount = 50
 	// Up to maxReplicatedSessions in the cluster, every gateway follows the users of undirected sessions. That
 	// takes about 8 KB for each session. Their hints are repeated twice within undirectedRetention.
 	maxReplicatedSessions = 64_000
@@ -36,6 +38,13 @@ type Session struct {
 	Organization, User string
 	// AcceptsHomes is AuthenticateRequest.accepts_home_addresses.
 	AcceptsHomes bool
+	Client       Client
+}
+
+// Client is the connection of a Session.
+type Client interface {
+	// UpdateHomes calls Directory.AssignHomes, and tells the client if the addresses have changed.
+	UpdateHomes()
 }
 
 // Config configures a Directory.
@@ -129,20 +138,37 @@ func (d *Directory) Run(ctx context.Context) {
 			d.sendHints()
 		}
 	})
+	var outdatedClients []Client
+	var batchSize int
 	for hintTime := time.Now(); shard.SleepContext(ctx, reportInterval); {
 		version := d.plan.Version
 		d.sendReport(ctx)
-		isChanged := d.plan.Version != version // Homes have changed or restarted.
-		if !isChanged && time.Since(hintTime) < undirectedRetention/3 {
-			continue
+		if d.plan.Version != version { // Homes have changed or restarted.
+			outdatedClients = d.repeatHints(true)
+			batchSize = 1 + len(outdatedClients)/updateReportCount
+		} else if time.Since(hintTime) >= undirectedRetention/3 {
+			d.repeatHints(false)
+			hintTime = time.Now()
 		}
-		for session := range d.config.Sessions {
-			if isChanged || !session.AcceptsHomes {
-				d.AssignHomes(session)
-			}
+		count := min(batchSize, len(outdatedClients))
+		for _, client := range outdatedClients[:count] {
+			client.UpdateHomes()
 		}
-		hintTime = time.Now()
+		outdatedClients = slices.Delete(outdatedClients, 0, count)
 	}
+}
+
+// repeatHints covers the undirected sessions, and optionally the others. It returns the clients of the others.
+func (d *Directory) repeatHints(includesDirected bool) (directedClients []Client) {
+	for session := range d.config.Sessions {
+		if includesDirected || !session.AcceptsHomes {
+			d.AssignHomes(session)
+		}
+		if session.AcceptsHomes {
+			directedClients = append(directedClients, session.Client)
+		}
+	}
+	return directedClients
 }
 
 // sendHints ignores failures. A home that misses a hint reads the user's groups when a device arrives.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"korvel.example/korvel/internal/push"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
@@ -70,6 +71,8 @@ func (t *accountTable) removeSubscriber(s *Subscriber) {
 func (t *accountTable) resetTopics() { t.outdatedUsers = slices.Collect(maps.Keys(t.subscribers)) }
 
 func (t *accountTable) needsEvents() bool { return false }
+
+func (t *accountTable) listHeaderOnlyTopics() []push.Topic { return nil }
 
 func (t *accountTable) hasQueries() bool { return len(t.queued)+len(t.outdatedUsers) > 0 }
 

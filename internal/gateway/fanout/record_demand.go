@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/push"
-	"korvel.example/korvel/internal/servicepb"
 )
 
 // A gateway needs only the headers of a group in which no member is online there. Changes of that state
@@ -29,10 +28,14 @@ func (h *Hub) setOnline(u *user, isOnline bool) {
 func (h *Hub) updateRecordDemand(g *group) {
 	members := h.index.listMembers(g)
 	isHeaderOnly := len(members) > 0 && !slices.ContainsFunc(members, func(m member) bool { return h.index.getUser(&m).isOnline })
-	if g.isHeaderOnly != isHeaderOnly {
-		g.isHeaderOnly = isHeaderOnly
-		h.groupTables[g.tableIndex].headerOnly.setTopic(push.ComputeTopic(g.id[:]), isHeaderOnly)
+	switch t := h.groupTables[g.tableIndex]; {
+	case g.isHeaderOnly == isHeaderOnly:
+	case isHeaderOnly:
+		t.headerOnlyTopics = append(t.headerOnlyTopics, push.ComputeTopic(g.id[:]))
+	default:
+		t.completeTopics = append(t.completeTopics, push.ComputeTopic(g.id[:]))
 	}
+	g.isHeaderOnly = isHeaderOnly
 }
 
 // addMember is membershipIndex.addMember for a group of the streams.
@@ -44,29 +47,11 @@ func (h *Hub) addMember(g *group, u *user, firstSequence uint64) *member {
 	return m
 }
 
-// headerOnlyTopics is the set of a stream's topics whose records the leader omits.
-type headerOnlyTopics struct {
-	topics map[push.Topic]struct{}
-	// changed holds those of which the leader has not been told, possibly more than once.
-	changed []push.Topic
-}
-
-func (t *headerOnlyTopics) setTopic(topic push.Topic, isHeaderOnly bool) {
-	if isHeaderOnly {
-		t.topics[topic] = struct{}{}
-	} else {
-		delete(t.topics, topic)
-	}
-	t.changed = append(t.changed, topic)
-}
-
-func (t *headerOnlyTopics) moveChanges(request *servicepb.ReadStreamRequest) {
-	for _, topic := range t.changed {
-		if _, isHeaderOnly := t.topics[topic]; isHeaderOnly {
-			request.HeaderOnlyTopics = append(request.HeaderOnlyTopics, topic)
-		} else {
-			request.CompleteTopics = append(request.CompleteTopics, topic)
+func (t *groupTable) listHeaderOnlyTopics() (topics []push.Topic) {
+	for slot := range t.hub.index.groups.slotCount {
+		if g := t.hub.index.groups.getElement(slot); g.isHeaderOnly && int(g.tableIndex) == t.id.Index() {
+			topics = append(topics, push.ComputeTopic(g.id[:]))
 		}
 	}
-	t.changed = nil
+	return topics
 }

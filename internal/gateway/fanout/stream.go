@@ -36,6 +36,7 @@ type topicTable interface {
 	applyEvent(event *servicepb.StreamEvent, now time.Duration)
 	// needsEvents reports whether the stream is read even without topics.
 	needsEvents() bool
+	listHeaderOnlyTopics() []push.Topic
 	hasQueries() bool
 	// takeBatch dequeues queries. After an error, finishBatch queues them again.
 	takeBatch() (_ *servicepb.HeadsRequest, finishBatch func(*servicepb.HeadsResponse, error))
@@ -57,16 +58,16 @@ type stream struct {
 	// topicCounts holds the number of groups or users of each followed topic.
 	topicCounts      map[push.Topic]int32
 	unfollowedTopics []push.Topic
-	headerOnly       headerOnlyTopics
-	isQuerying       bool
-	streamID         uint64 // 0 while the stream is closed
-	position, cursor uint64
+	// headerOnlyTopics and completeTopics are those of the next read.
+	headerOnlyTopics, completeTopics []push.Topic
+	isQuerying                       bool
+	streamID                         uint64 // 0 while the stream is closed
+	position, cursor                 uint64
 }
 
 func (s *stream) start(h *Hub, id shard.ID, class traffic.Class, mutex *sync.Mutex, table topicTable) {
 	s.hub, s.ctx, s.id, s.table = h, traffic.WithClass(h.ctx, class), id, table
 	s.mutex, s.readerWake.L, s.querierWake.L, s.topicCounts = mutex, mutex, mutex, map[push.Topic]int32{}
-	s.headerOnly.topics = map[push.Topic]struct{}{}
 	context.AfterFunc(s.ctx, func() {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -136,8 +137,8 @@ func (s *stream) openStream() (err error) {
 	if s.id.Kind() == shard.KindGroup { // Only the leader of an account shard has events.
 		request.Cursor = s.cursor
 	}
-	request.HeaderOnlyTopics = slices.Collect(maps.Keys(s.headerOnly.topics))
-	s.unfollowedTopics, s.headerOnly.changed = nil, nil
+	request.HeaderOnlyTopics = s.table.listHeaderOnlyTopics()
+	s.unfollowedTopics, s.headerOnlyTopics, s.completeTopics = nil, nil, nil
 	var response *servicepb.OpenStreamResponse
 	s.runUnlocked(func() { response, err = servicepb.OpenStream.Call(s.ctx, s.hub.config.Router, s.id, request) })
 	if err != nil {
@@ -152,7 +153,8 @@ func (s *stream) openStream() (err error) {
 
 func (s *stream) readEvents(ctx context.Context) (err error) {
 	request := &servicepb.ReadStreamRequest{StreamId: s.streamID, Position: s.position}
-	s.headerOnly.moveChanges(request)
+	request.HeaderOnlyTopics, request.CompleteTopics = s.headerOnlyTopics, s.completeTopics
+	s.headerOnlyTopics, s.completeTopics = nil, nil
 	var response servicepb.ReadStreamResponse
 	var events []servicepb.StreamEvent
 	s.runUnlocked(func() { events, err = s.fetchEvents(ctx, request, &response) })

@@ -164,6 +164,8 @@ type ServerFrame struct {
 	AccountUpdates []*AccountUpdate       `protobuf:"bytes,4,rep,name=account_updates,json=accountUpdates,proto3" json:"account_updates,omitempty"`
 	SessionEnds    []*SessionEnd          `protobuf:"bytes,5,rep,name=session_ends,json=sessionEnds,proto3" json:"session_ends,omitempty"`
 	Isolation      *Isolation             `protobuf:"bytes,6,opt,name=isolation,proto3" json:"isolation,omitempty"`
+	// Replaces AuthenticateResponse.home_addresses, after gateways or organizations have changed.
+	HomeAddresses []string `protobuf:"bytes,7,rep,name=home_addresses,json=homeAddresses,proto3" json:"home_addresses,omitempty"`
 	// A part of a ServerFrame.
 	Fragment       *Fragment       `protobuf:"bytes,13,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	ProbeOffset    uint64          `protobuf:"varint,14,opt,name=probe_offset,json=probeOffset,proto3" json:"probe_offset,omitempty"`
@@ -240,6 +242,13 @@ func (x *ServerFrame) GetSessionEnds() []*SessionEnd {
 func (x *ServerFrame) GetIsolation() *Isolation {
 	if x != nil {
 		return x.Isolation
+	}
+	return nil
+}
+
+func (x *ServerFrame) GetHomeAddresses() []string {
+	if x != nil {
+		return x.HomeAddresses
 	}
 	return nil
 }
@@ -1745,14 +1754,15 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\bFragment\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xee\x03\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\x95\x04\n" +
 	"\vServerFrame\x12&\n" +
 	"\x05hello\x18\x01 \x01(\v2\x10.korvel.v1.HelloR\x05hello\x121\n" +
 	"\tresponses\x18\x02 \x03(\v2\x13.korvel.v1.ResponseR\tresponses\x12;\n" +
 	"\rgroup_updates\x18\x03 \x03(\v2\x16.korvel.v1.GroupUpdateR\fgroupUpdates\x12A\n" +
 	"\x0faccount_updates\x18\x04 \x03(\v2\x18.korvel.v1.AccountUpdateR\x0eaccountUpdates\x128\n" +
 	"\fsession_ends\x18\x05 \x03(\v2\x15.korvel.v1.SessionEndR\vsessionEnds\x122\n" +
-	"\tisolation\x18\x06 \x01(\v2\x14.korvel.v1.IsolationR\tisolation\x12/\n" +
+	"\tisolation\x18\x06 \x01(\v2\x14.korvel.v1.IsolationR\tisolation\x12%\n" +
+	"\x0ehome_addresses\x18\a \x03(\tR\rhomeAddresses\x12/\n" +
 	"\bfragment\x18\r \x01(\v2\x13.korvel.v1.FragmentR\bfragment\x12!\n" +
 	"\fprobe_offset\x18\x0e \x01(\x04R\vprobeOffset\x12B\n" +
 	"\x0fupload_progress\x18\x0f \x01(\v2\x19.korvel.v1.UploadProgressR\x0euploadProgress\"\v\n" +

@@ -113,6 +113,11 @@ func (m *ServerFrame) CloneVT() *ServerFrame {
 		}
 		r.SessionEnds = tmpContainer
 	}
+	if rhs := m.HomeAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HomeAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1021,6 +1026,15 @@ func (m *ServerFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x6a
+	}
+	if len(m.HomeAddresses) > 0 {
+		for iNdEx := len(m.HomeAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HomeAddresses[iNdEx])
+			copy(dAtA[i:], m.HomeAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HomeAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.Isolation != nil {
 		size, err := m.Isolation.MarshalToSizedBufferVT(dAtA[:i])
@@ -2790,6 +2804,12 @@ func (m *ServerFrame) SizeVT() (n int) {
 		l = m.Isolation.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.HomeAddresses) > 0 {
+		for _, s := range m.HomeAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Fragment != nil {
 		l = m.Fragment.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4188,6 +4208,38 @@ func (m *ServerFrame) UnmarshalVT(dAtA []byte) error {
 			if err := m.Isolation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomeAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HomeAddresses = append(m.HomeAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 13:
 			if wireType != 2 {
