@@ -1,5 +1,8 @@
 # Subscriptions per group against routing by presence
 
+This records the first design. [push-streams.md](push-streams.md) and [device-cursor.md](device-cursor.md) replaced its subscriptions, and the
+two benchmarks below exist only in 169307f.
+
 ## Problem
 
 A group's leader must find the gateways with an online member, and each gateway its sessions.

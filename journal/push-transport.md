@@ -90,3 +90,24 @@ Both transports stay, on one port, selected by ALPN. WebSocket is the SDK's defa
 takes 24 µs where gRPC takes 30. `transport.Config.UseGRPC` is for proxies that pass only gRPC.
 
 `service.max_push_delay` defaults to 180 ms, and applies only as a node's push rate rises. Commits wait one tick at most.
+
+## Batching by each connection's rate
+
+The delay above also held the pushes of a device with one record in several seconds, which saves almost no write. It now applies only to a
+connection whose mean interval is under 700 ms, and is 150 ms so that the p99 stays under 200 ms. Under 1% of the pushes of a connection with
+one record a second are then held (`batching_test.go`). A threshold of 500 ms left most devices of the benchmark unbatched: their rates are
+uneven, and the p50 was 34 ms.
+
+Three alternating runs with the method above, over WebSocket, on an overloaded host. The second row includes the streams and the record
+cache of [push-streams.md](push-streams.md).
+
+| | µs per delivery | p99 ms | KB per device |
+|---|---|---|---|
+| 169307f | 24.4, 29.4, 26.4 | 195, 188, 187 | 29.6 |
+| Now | 29.9, 29.7, 28.9 | 177, 166, 163 | 20.0, and 11.3 for each followed user |
+
+So a delivery costs about a tenth more. At 0.9 records a second on one core it took 40.9 against 34.2 µs, for a p50 of 11 against 176 ms (one
+run each). In the profile the `write` call is 45%, TLS 14%, reading the stream and routing 12%, and the queue 7%. The floor is therefore about
+18 µs, or 18 cores for a million deliveries a second.
+
+An idle connection has one goroutine. A poller of our own would save its 4 KB stack, and was not built.
