@@ -41,3 +41,10 @@ func TestEachStolenDeviceHasAVerifiedRow(t *testing.T) {
 		t.Errorf("revocations = %+v, expected the second at least 3 s later, sealed and verified", rows)
 	}
 }
+
+func TestThiefsMembershipChangesAreUndone(t *testing.T) {
+	r := runForReport(t, "run", writeTinyVariant(t, `["send", "commit"]`, `["send", "change_members"]`))
+	if count := r.Revocations[0].GroupCount; count < 6 {
+		t.Errorf("the user ends in %d groups, expected the 5 planned ones and the one that the thief left", count)
+	}
+}

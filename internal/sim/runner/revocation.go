@@ -116,6 +116,9 @@ func (r *revocation) runScenario(ctx context.Context, reportTime time.Time, heal
 		}
 	}
 	for _, t := range r.thefts {
+		if t.intrusion != nil {
+			r.reportError("change members", t.intrusion.changeMembers(ctx))
+		}
 		t.sessions = t.openStolenSessions(ctx)
 		defer t.sessions.close()
 		r.reportError("copy stolen state", t.copyStolenState())

@@ -136,7 +136,7 @@ func (r *revocation) prepareDevices(ctx context.Context) error {
 	for _, t := range r.thefts {
 		err = errors.Join(err, t.prepareStaleAdds(ctx))
 	}
-	return err
+	return errors.Join(err, r.getLastTheft().prepareIntrusion(ctx))
 }
 
 // commitAndRestore backs up the store of s, lets s commit, and puts the backup back.

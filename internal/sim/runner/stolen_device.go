@@ -13,6 +13,7 @@ import (
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/stolen"
+	"korvel.example/korvel/internal/sim/workload"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -151,7 +152,7 @@ func (r *revocation) sendControlProbe(ctx context.Context, group int) error {
 
 func (t *theft) performStolenActions(ctx context.Context) {
 	for _, action := range t.StolenDeviceActions {
-		if t.stolenState != nil && ctx.Err() == nil {
+		if t.stolenState != nil && ctx.Err() == nil && action != workload.ActionChangeMembers {
 			outcome, err := t.stolenState.Perform(ctx, action)
 			t.reportError("stolen device action "+action, err)
 			t.worker.logger.Info("stolen device action", "user", t.User, "action", action, "attempts", outcome.AttemptCount, "accepted", outcome.AcceptedCount)

@@ -22,6 +22,8 @@ type theft struct {
 	// initialSecrets is the device's state at the end of set-up.
 	initialSecrets *deviceengine.Secrets
 	staleAdds      []staleAdd
+	// intrusion is nil unless the device changes members.
+	intrusion *intrusion
 	// recorded, acknowledged, sealed and done are closed when a client first hears that result.
 	recorded, acknowledged, sealed, done chan struct{}
 
@@ -91,6 +93,9 @@ func (t *theft) runRevocation(ctx context.Context, reported time.Time, listReade
 	t.waitForDone(ctx, healed)
 	cancel()
 	tasks.Wait()
+	if t.intrusion != nil {
+		t.reportError("undo membership changes", t.intrusion.undoChanges(ctx))
+	}
 }
 
 // reportDevice reports through the first running sibling if the workload says so. If there is none, or it

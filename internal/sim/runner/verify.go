@@ -132,6 +132,9 @@ func (v *verifier) addOwnedGroups() {
 	}
 	for _, r := range v.revocations {
 		for _, t := range r.thefts {
+			if i := t.intrusion; i != nil {
+				addGroup(i.extraGroup, i.members[i.extraGroupID], true)
+			}
 			for _, add := range t.staleAdds {
 				addGroup(add.group, add.adder, true)
 			}

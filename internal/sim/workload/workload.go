@@ -78,9 +78,12 @@ var (
 	}
 	stolenActions = []string{
 		"send", "commit", "hijack_leaf", "upload_key_packages", "create_groups",
-		"race_inner_commits", "rejoin", "malformed_commit", "revoke_owner",
+		"race_inner_commits", "rejoin", "malformed_commit", "revoke_owner", ActionChangeMembers,
 	}
 )
+
+// ActionChangeMembers is the stolen device action that the help desk undoes.
+const ActionChangeMembers = "change_members"
 
 // Duration is a time.Duration that is written as a string with a unit, such as "50ms".
 type Duration struct{ time.Duration }
