@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -43,6 +42,12 @@ var adminExitCodes = map[codes.Code]int{
 	codes.InvalidArgument: adminExitInvalid, codes.NotFound: adminExitNotFound,
 	codes.Unauthenticated: adminExitDenied, codes.PermissionDenied: adminExitDenied,
 	codes.Unavailable: adminExitUnavailable, codes.DeadlineExceeded: adminExitUnavailable,
+}
+
+var adminErrorPrefixes = map[codes.Code]string{
+	codes.PermissionDenied: "sign in with an administrator's account: ",
+	codes.Unavailable:      "the cluster is unavailable; check your network and repeat the command: ",
+	codes.DeadlineExceeded: "the cluster did not answer in time; repeating the command is safe: ",
 }
 
 type adminError struct {
@@ -149,7 +154,7 @@ func retryAdminCall(ctx context.Context, method string, request, reply any, conn
 			return newAdminError(exitCode, `%s; renew %s with "korvel admin login"`, status.Convert(err).Message(), adminTokenVariable)
 		}
 		if exitCode != adminExitUnavailable || attempt == adminCallAttempts || ctx.Err() != nil {
-			return adminError{errors.New(status.Convert(err).Message()), exitCode}
+			return newAdminError(exitCode, "%s%s", adminErrorPrefixes[status.Code(err)], status.Convert(err).Message())
 		}
 		time.Sleep(adminRetryDelay)
 	}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -119,6 +120,12 @@ func parseRevocationList(input io.Reader) (targets []*revocationTarget, err erro
 	text, err := io.ReadAll(input)
 	if err != nil {
 		return nil, err
+	}
+	if !utf8.Valid(text) {
+		return nil, errors.New(`the text is not UTF-8; save it as "CSV UTF-8"`)
+	}
+	if !bytes.Contains(text, []byte("\n")) { // The spreadsheet format "CSV (Macintosh)".
+		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
 	}
 	reader, columns := openRevocationList(text)
 	for {

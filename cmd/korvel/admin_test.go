@@ -15,6 +15,7 @@ import (
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/profile"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -147,7 +148,8 @@ func TestRevocationFileFormats(t *testing.T) {
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("kofi,laptop\r\n")
 	for _, content := range []string{
 		"kofi,laptop", "\ufeffUser,Device\r\n\r\n  \r\nkofi , \"laptop\"\r\n,\r\n", utf16, "kofi,laptop,\n",
-		"ticket,device,user\n7,laptop,kofi", "kofi;laptop\r\n", "Note, internal;User;Device\nlost, Monday;kofi;laptop",
+		"ticket,device,user\n7,laptop,kofi", "kofi;laptop\r\n", "user,device\rkofi,laptop\r",
+		"Note, internal;User;Device\nlost, Monday;kofi;laptop",
 		"sep=;\nStolen, January;;\n\nuser;device\nkofi;laptop", "ticket\tuser\tdevice\n\tkofi\tlaptop",
 	} {
 		targets, err := readRevocationFile(writeRevocationFile(t, content))
@@ -155,7 +157,8 @@ func TestRevocationFileFormats(t *testing.T) {
 			t.Errorf("file %q gave targets %v and error %v, expected kofi's laptop", content, targets, err)
 		}
 	}
-	for content, expected := range map[string]string{"kofi,laptop\nama;laptop": `line 2 is "ama;laptop"`, "kofi,": "line 1", "kofi,old,laptop": "line 1", "\n": "lists no device"} {
+	for content, expected := range map[string]string{"kofi,laptop\nama;laptop": `line 2 is "ama;laptop"`,
+		"zo\xeb,laptop": "not UTF-8", "kofi,": "line 1", "kofi,old,laptop": "line 1", "\n": "lists no device"} {
 		if _, err := readRevocationFile(writeRevocationFile(t, content)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("file %q gave error %v, expected %q", content, err, expected)
 		}
@@ -181,5 +184,12 @@ func TestDeviceSelectorMustBeUnambiguous(t *testing.T) {
 		if key, err := selectDeviceKey(devices, selector, isUnrevoked); getAdminExitCode(err) != expected || err == nil && string(key) != "kkkkk" {
 			t.Errorf("selector %q gave key %x and error %v, expected exit code %d", selector, key, err, expected)
 		}
+	}
+}
+
+func TestSignInNamesAMissingProfileKey(t *testing.T) {
+	_, err := newProfileSignIn(profile.Profile{}, "kofi", t.Output())(t.Context(), "nonce")
+	if err == nil || !strings.Contains(err.Error(), `client_id ""`) {
+		t.Errorf("the error is %v, expected one that names client_id", err)
 	}
 }

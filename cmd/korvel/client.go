@@ -42,6 +42,12 @@ func newProfileSignIn(cluster profile.Profile, user string, prompt io.Writer) fu
 			return signin.FetchDevelopmentToken(ctx, cluster.IssuerURL, user, nonce)
 		}
 	}
+	if cluster.IssuerURL == "" || cluster.ClientID == "" {
+		return func(context.Context, string) (string, error) {
+			return "", fmt.Errorf("the profile has issuer_url %q and client_id %q; signing in needs both",
+				cluster.IssuerURL, cluster.ClientID)
+		}
+	}
 	return signin.BrowserFlow{
 		IssuerURL: cluster.IssuerURL, ClientID: cluster.ClientID,
 		ClientSecret: os.Getenv("KORVEL_CLIENT_SECRET"), RedirectAddress: os.Getenv("KORVEL_REDIRECT_ADDRESS"),

@@ -137,7 +137,7 @@ func (s *deviceSession) printRevocation(status *korvelv1.RevocationStatus) error
 		rows = append(rows, []any{fmt.Sprintf("%x", group.GroupId), formatEnumValue(group.Reason), describeSeal(group.Sealed)})
 	}
 	if status.GetMembershipChangeCount() > 0 {
-		fmt.Fprintf(s.errorOutput, "Users whom the device added can still read. Review them with: korvel device changes %s\n",
+		fmt.Fprintf(s.errorOutput, "The device changed memberships, which a revocation does not undo. See: korvel device changes %s\n",
 			abbreviateDeviceKey(status.DeviceKey))
 	}
 	return s.printResult(status, rows)

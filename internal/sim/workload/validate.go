@@ -227,6 +227,10 @@ func (v *validator) checkFault(path string, f Fault, w *Workload) {
 		v.require(f.Target == TargetAll && f.At != nil, "%skind %q needs target %q and at", path, f.Kind, TargetAll)
 		v.require(f.At == nil || f.BackupAge.Duration > 0 && f.BackupAge.Duration <= f.At.Duration,
 			"%sbackup_age is %v, expected a positive value of at most at", path, f.BackupAge)
+		for _, r := range w.Revocations {
+			v.require(!slices.Contains(r.StolenDeviceActions, ActionChangeMembers),
+				"%skind %q can lose the additions that %q checks", path, f.Kind, ActionChangeMembers)
+		}
 	} else {
 		v.require(f.BackupAge.Duration == 0, "%sbackup_age needs kind %q", path, FaultRestore)
 	}
