@@ -93,7 +93,6 @@ type Gateway struct {
 	refusesClients atomic.Bool
 	socketCount    atomic.Int64
 	inputBytes     atomic.Int64
-	sessionCount   atomic.Int64
 	outputBytes    atomic.Int64
 }
 

@@ -54,7 +54,9 @@ func (p *Publisher) ListConnectedDevices(ctx context.Context, id shard.ID, users
 	return keysOfUser
 }
 
-func (p *Publisher) queryGateways(ctx context.Context, id shard.ID, users []string) (_ map[string][][]byte, isComplete bool) {
+func (p *Publisher) queryGateways(
+	ctx context.Context, id shard.ID, users []string,
+) (_ map[string][][]byte, isComplete bool) {
 	s, usersOfNode := p.lockService(id), map[shard.NodeID][]string{}
 	for _, user := range users {
 		for _, node := range s.listFollowingNodes([]byte(user)) {

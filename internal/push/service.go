@@ -124,7 +124,9 @@ func (s *service) findStream(id uint64) *stream {
 	return nil
 }
 
-func (s *service) openStream(leadership context.Context, node shard.NodeID, request *servicepb.OpenStreamRequest) *servicepb.OpenStreamResponse {
+func (s *service) openStream(
+	leadership context.Context, node shard.NodeID, request *servicepb.OpenStreamRequest,
+) *servicepb.OpenStreamResponse {
 	opened := &stream{node: node, id: request.StreamId, topics: make(map[Topic]bool, len(request.Topics))}
 	for _, topic := range request.Topics {
 		opened.topics[topic] = false

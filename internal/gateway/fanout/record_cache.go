@@ -67,7 +67,9 @@ type recordCache struct {
 }
 
 func newRecordCache(h *Hub) *recordCache {
-	return &recordCache{hub: h, updates: map[recordKey]*update{}, reads: map[GroupID]*recordRead{}, queuedReads: map[shard.ID][]*recordRead{}}
+	return &recordCache{
+		hub: h, updates: map[recordKey]*update{}, reads: map[GroupID]*recordRead{}, queuedReads: map[shard.ID][]*recordRead{},
+	}
 }
 
 func (c *recordCache) findUpdate(id GroupID, sequence uint64) *update {

@@ -190,7 +190,9 @@ func (s *stream) wakeQuerier() {
 	}
 }
 
-func (s *stream) fetchEvents(ctx context.Context, request *servicepb.ReadStreamRequest, response *servicepb.ReadStreamResponse) ([]servicepb.StreamEvent, error) {
+func (s *stream) fetchEvents(
+	ctx context.Context, request *servicepb.ReadStreamRequest, response *servicepb.ReadStreamResponse,
+) ([]servicepb.StreamEvent, error) {
 	payload, _ := request.MarshalVT()
 	reply, err := s.hub.config.Router.Call(ctx, s.id, servicepb.MethodReadStream, payload)
 	if err == nil {

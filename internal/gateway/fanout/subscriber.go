@@ -138,7 +138,9 @@ func (s *Subscriber) SubscribeByCursors(cursors []Cursor, maxRecordBytes uint32,
 
 // SubscribeBySummary compares summary, which must have a bucket, with the heads of the user's groups, and
 // pushes later records. It calls finish in another goroutine.
-func (s *Subscriber) SubscribeBySummary(summary *korvelv1.GroupSummary, isLinearizable bool, finish func(*korvelv1.SubscribeResponse, error)) {
+func (s *Subscriber) SubscribeBySummary(
+	summary *korvelv1.GroupSummary, isLinearizable bool, finish func(*korvelv1.SubscribeResponse, error),
+) {
 	// isCurrent, unless it is nil, marks the shards whose barriers the comparison waited for.
 	var isCurrent []bool
 	s.addQueries(1)
