@@ -150,6 +150,11 @@ func (g *group) loadState() error {
 		return err
 	}
 	if state.mls, err = mls.LoadGroup(g.device.mlsConfig, stored.MlsState, tree); err == nil {
+		// Format version 1 stored proposals without verifying them.
+		state.proposals = slices.DeleteFunc(state.proposals, func(body []byte) bool {
+			_, err := verifyServiceRemove(state.mls, body)
+			return err != nil && !isTransient(err)
+		})
 		g.state = state
 	}
 	return err

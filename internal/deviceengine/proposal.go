@@ -22,14 +22,19 @@ func parseProposal(body []byte, sender mls.SenderType, proposalType mls.Proposal
 	return message, nil
 }
 
+func verifyServiceRemove(state *mls.Group, body []byte) (*mls.Message, error) {
+	message, err := parseProposal(body, mls.SenderExternal, mls.ProposalRemove)
+	if err == nil {
+		_, err = state.VerifyProposal(message)
+	}
+	return message, err
+}
+
 // addProposals keeps those of proposals that are valid Removes by the service (RFC 9420, section
 // 12.1), and schedules their commit. Any other would make every commit of this device fail.
 func (t *transaction) addProposals(proposals ...[]byte) error {
 	for _, body := range proposals {
-		message, err := parseProposal(body, mls.SenderExternal, mls.ProposalRemove)
-		if err == nil {
-			_, err = t.mls.VerifyProposal(message)
-		}
+		message, err := verifyServiceRemove(t.mls, body)
 		if isTransient(err) {
 			return err
 		} else if err != nil {

@@ -2,10 +2,13 @@ package deviceengine_test
 
 import (
 	"bytes"
+	"errors"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/deviceengine/storepb"
 	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
@@ -71,4 +74,23 @@ func (h *harness) loadServiceKeys() *pki.ServiceKeys {
 	keys, err := pki.LoadServiceKeys(filepath.Join(string(cluster.SecretsDirectory()), pki.ServiceKeysFile))
 	h.requireNoError(err)
 	return keys
+}
+
+// Format version 1 stored proposals without verifying them.
+func TestStoredInvalidProposalIsIgnored(t *testing.T) {
+	h := newHarness(t)
+	colleague, phone := h.enrolUser(), h.enrolUser()
+	group, disk := h.createGroup(colleague, phone), phone.Config.Store
+	h.requireNoError(phone.Close())
+	unsigned, err := mls.NewExternalProposal(ciphersuite.Default(), group[:], 1, 0, generateSecret(), mls.NewRemoveProposal(0))
+	h.requireNoError(err)
+	key, state := "state/"+group.String(), &storepb.GroupState{Proposals: [][]byte{unsigned.Marshal(), []byte("no MLSMessage")}}
+	encoded, err := disk.Get(key)
+	h.requireNoError(errors.Join(err, state.UnmarshalVT(encoded)))
+	encoded, err = state.MarshalVT()
+	h.requireNoError(errors.Join(err, disk.Write([]store.Change{{Key: key, Value: encoded}})))
+
+	phone = h.reopenDevice(phone, disk)
+	h.requireSuccess(phone.UpdateLeaf(h.ctx, group))
+	h.requireDelivery(group, phone, colleague)
 }
