@@ -30,6 +30,10 @@ A device that fails over now causes a batched read for those of its groups that 
 
 ## Wrong guesses
 
+- I took sessions for load, and gave each organization one contiguous share. On separate machines one of three organizations sent 4 to 6 times
+  the bytes of the others, and its homes were the data nodes. Weights by bytes would move users, and load their groups, just when traffic
+  rises. Instead an organization now fills at most an eighth of a gateway. With one of ten organizations five times as busy, no gateway is 20%
+  above the mean (`affinity_test.go`). A large organization's records go to more gateways in return.
 - I ignored clients that cannot be directed. In `zone-loss.toml`, where 64 devices share a connection, they all failed over to a cold
   index: 45,000 membership queries a second on separate machines. Up to 64,000 sessions every gateway now follows them. A local run
   with such connections then had 4 queries a second during the failover. Larger clusters behind one address still start cold.

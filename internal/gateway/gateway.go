@@ -62,6 +62,8 @@ type Config struct {
 	Retention time.Duration
 	// Zone is that of the node. ClientAddress is its address as clients know it. Both may be empty.
 	Zone, ClientAddress string
+	// IsGatewayOnly reports that the node stores no shard.
+	IsGatewayOnly bool
 	// CoreCount is the number of cores of the node. Zero counts as one.
 	CoreCount int
 }
@@ -123,7 +125,7 @@ func Start(config Config) *Gateway {
 	})
 	g.goroutines.Go(g.hub.Wait)
 	g.directory = affinity.NewDirectory(affinity.Config{
-		Router: g.router, Zone: config.Zone, ClientAddress: config.ClientAddress,
+		Router: g.router, Zone: config.Zone, ClientAddress: config.ClientAddress, IsGatewayOnly: config.IsGatewayOnly,
 		Sessions: g.visitActiveSessions, RetainUser: g.hub.RetainUser,
 	})
 	g.goroutines.Go(func() { g.directory.Run(g.ctx) })

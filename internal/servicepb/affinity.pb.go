@@ -31,6 +31,7 @@ type GatewayRecord struct {
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// Identifies one run of the process.
 	RunId         uint64 `protobuf:"fixed64,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	IsGatewayOnly bool   `protobuf:"varint,5,opt,name=is_gateway_only,json=isGatewayOnly,proto3" json:"is_gateway_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +92,13 @@ func (x *GatewayRecord) GetRunId() uint64 {
 		return x.RunId
 	}
 	return 0
+}
+
+func (x *GatewayRecord) GetIsGatewayOnly() bool {
+	if x != nil {
+		return x.IsGatewayOnly
+	}
+	return false
 }
 
 type OrganizationWeight struct {
@@ -338,12 +346,13 @@ var File_internal_servicepb_affinity_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_affinity_proto_rawDesc = "" +
 	"\n" +
-	"!internal/servicepb/affinity.proto\x12\x0ekorvel.service\"m\n" +
+	"!internal/servicepb/affinity.proto\x12\x0ekorvel.service\"\x95\x01\n" +
 	"\rGatewayRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x15\n" +
-	"\x06run_id\x18\x04 \x01(\x06R\x05runId\"]\n" +
+	"\x06run_id\x18\x04 \x01(\x06R\x05runId\x12&\n" +
+	"\x0fis_gateway_only\x18\x05 \x01(\bR\risGatewayOnly\"]\n" +
 	"\x12OrganizationWeight\x12\"\n" +
 	"\forganization\x18\x01 \x01(\tR\forganization\x12#\n" +
 	"\rsession_count\x18\x02 \x01(\x04R\fsessionCount\"\xad\x01\n" +

@@ -29,6 +29,7 @@ func (m *GatewayRecord) CloneVT() *GatewayRecord {
 	r.Zone = m.Zone
 	r.Address = m.Address
 	r.RunId = m.RunId
+	r.IsGatewayOnly = m.IsGatewayOnly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -170,6 +171,16 @@ func (m *GatewayRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsGatewayOnly {
+		i--
+		if m.IsGatewayOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.RunId != 0 {
 		i -= 8
@@ -449,6 +460,9 @@ func (m *GatewayRecord) SizeVT() (n int) {
 	if m.RunId != 0 {
 		n += 9
 	}
+	if m.IsGatewayOnly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -666,6 +680,26 @@ func (m *GatewayRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGatewayOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGatewayOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

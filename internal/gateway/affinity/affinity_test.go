@@ -54,7 +54,7 @@ func TestHomesAreBalancedAndFewForEachOrganization(t *testing.T) {
 					userCounts[home.NodeId]++
 				}
 			}
-			if limit := 3 * (2 + int(weight.SessionCount)*gatewayCount/3/20_000); len(used) > limit {
+			if limit := 3 * (2 + sectionCount*int(weight.SessionCount)*gatewayCount/3/20_000); len(used) > limit {
 				t.Errorf("an organization of %d has %d gateways, expected at most %d", weight.SessionCount, len(used), limit)
 			}
 		}
@@ -92,5 +92,29 @@ func TestPlanChangesOnlyForLastingReasons(t *testing.T) {
 	expectChange("a restart", time.Minute, true)
 	if homes := previous.listHomes("unknown", "kofi", 1); homes != nil {
 		t.Errorf("a user of an unknown organization has the homes %v, expected none", homes)
+	}
+}
+
+func TestBusyOrganizationIsSpreadOverTheGatewayOnlyNodes(t *testing.T) {
+	const dataNodeCount, gatewayOnlyCount, userCount, busyFactor = 3, 9, 2000, 5
+	c := newTestCluster(dataNodeCount+gatewayOnlyCount, slices.Repeat([]uint64{userCount}, 10)...)
+	for _, gateway := range c.gateways[dataNodeCount:] {
+		gateway.IsGatewayOnly = true
+	}
+	current, loads, totalLoad := c.reportFor(time.Minute), map[*servicepb.GatewayRecord]int{}, 0
+	for number, weight := range c.weights {
+		load := 1
+		if number == 0 {
+			load = busyFactor
+		}
+		for index := range userCount {
+			loads[current.listHomes(weight.Organization, fmt.Sprint(number, "/", index), c.gateways[0].NodeId)[0]] += load
+			totalLoad += load
+		}
+	}
+	for gateway, load := range loads {
+		if limit := totalLoad / gatewayOnlyCount * 6 / 5; !gateway.IsGatewayOnly || load > limit {
+			t.Errorf("node %d has load %d, expected at most %d and only on gateway-only nodes", gateway.NodeId, load, limit)
+		}
 	}
 }

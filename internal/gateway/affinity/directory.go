@@ -49,8 +49,9 @@ type Client interface {
 
 // Config configures a Directory.
 type Config struct {
-	Router shard.Router
-	Zone   string
+	Router        shard.Router
+	Zone          string
+	IsGatewayOnly bool
 	// ClientAddress is this node's address as clients know it, or empty.
 	ClientAddress string
 	// Sessions yields the gateway's sessions.
@@ -75,6 +76,7 @@ func NewDirectory(config Config) *Directory {
 	d := &Directory{config: config, plan: newPlan(&servicepb.AffinityPlan{}), hints: map[shard.NodeID]*servicepb.RetentionHint{}}
 	d.record = &servicepb.GatewayRecord{
 		NodeId: uint64(config.Router.NodeID()), Zone: config.Zone, Address: config.ClientAddress, RunId: rand.Uint64(),
+		IsGatewayOnly: config.IsGatewayOnly,
 	}
 	config.Router.RegisterNodeHandler(servicepb.NodeMethodRetainUsers, func(request shard.Request) {
 		request.ServeInGoroutine(d.retainUsers)

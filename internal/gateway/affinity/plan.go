@@ -4,13 +4,14 @@
 //
 // The organizations lie side by side on a line, each with a length in proportion to its sessions, and a
 // hash of the name selects a user's point in the organization's interval. The gateways, sorted by zone, form
-// three tiers, and each tier divides the line equally. So the load is even, a small organization has one
-// gateway in each zone, and a large one has as many as it fills.
+// three tiers. The line is cut into sectionCount sections, and each tier divides every section equally. So the
+// load is even, a small organization has one gateway in each zone, and a large one has several.
 //
 // The plan is soft state of the leader of the first account shard. See journal/home-gateways.md.
 package affinity
 
 import (
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,7 +19,12 @@ import (
 	"korvel.example/korvel/internal/servicepb"
 )
 
-const tierCount = 3
+const (
+	tierCount = 3
+	// An organization has at most one in sectionCount of a gateway's users, unless it uses all gateways. Its
+	// traffic for each session may be several times that of the others.
+	sectionCount = 8
+)
 
 // interval is a part of the line [0, 1).
 type interval struct{ start, length float64 }
@@ -28,10 +34,18 @@ type plan struct {
 	*servicepb.AffinityPlan
 	intervals    map[string]interval
 	sessionCount uint64
+	// candidates are the gateways that may be homes.
+	candidates []*servicepb.GatewayRecord
 }
 
 func newPlan(message *servicepb.AffinityPlan) *plan {
-	return &plan{message, computeIntervals(message.Organizations), sumWeights(message.Organizations)}
+	candidates := slices.DeleteFunc(slices.Clone(message.Gateways), func(gateway *servicepb.GatewayRecord) bool {
+		return !gateway.IsGatewayOnly
+	})
+	if len(candidates) < tierCount || 2*len(candidates) <= len(message.Gateways) {
+		candidates = message.Gateways
+	}
+	return &plan{message, computeIntervals(message.Organizations), sumWeights(message.Organizations), candidates}
 }
 
 func sumWeights(weights []*servicepb.OrganizationWeight) (sessionCount uint64) {
@@ -53,8 +67,8 @@ func computeIntervals(weights []*servicepb.OrganizationWeight) map[string]interv
 }
 
 func (p *plan) getTier(index int) []*servicepb.GatewayRecord {
-	count := len(p.Gateways)
-	return p.Gateways[index*count/tierCount : (index+1)*count/tierCount]
+	count := len(p.candidates)
+	return p.candidates[index*count/tierCount : (index+1)*count/tierCount]
 }
 
 func hasNode(gateways []*servicepb.GatewayRecord, nodeID uint64) bool {
@@ -68,9 +82,13 @@ func (p *plan) listHomes(organization, user string, nodeID uint64) (homes []*ser
 	if !found && len(p.Gateways) > tierCount {
 		return nil
 	}
-	point := own.start + own.length*float64(xxhash.Sum64String(user)>>32)/(1<<32)
+	hash, firstTier := xxhash.Sum64String(user), 0
+	if !hasNode(p.candidates, nodeID) {
+		firstTier = int(hash >> 16 % tierCount)
+	}
+	_, point := math.Modf(sectionCount * (own.start + own.length*float64(hash>>32)/(1<<32)))
 	for index := range tierCount {
-		tier := p.getTier(index)
+		tier := p.getTier((firstTier + index) % tierCount)
 		if len(tier) == 0 {
 			continue
 		}

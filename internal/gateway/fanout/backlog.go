@@ -160,6 +160,9 @@ func (q *Queue) drainBacklog(now time.Duration) (needsRetry bool) {
 		if result == groupNeedsCredit && q.drainedBytes < maxDrainBytes {
 			break
 		}
+		if result == groupNeedsRetry && q.subscriberCount.Load() == 1 {
+			return true // All groups wait for the same lease.
+		}
 		backlog.ready = backlog.ready[1:]
 		switch result {
 		case groupFinished:
