@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log"
-	"os"
 	"slices"
 	"time"
 
@@ -144,16 +142,6 @@ func (s *korvelSystem) verifyMessages(ctx context.Context, acknowledged []messag
 		}
 		return nil
 	})
-}
-
-func (s *korvelSystem) saveProfile(ctx context.Context) {
-	cpuProfile, err := s.cluster.Nodes()[0].FetchEndpoint(ctx, fmt.Sprint("/debug/pprof/profile?seconds=", max(1, int(s.duration.Seconds())-1)))
-	if err == nil {
-		err = os.WriteFile(s.profilePath, cpuProfile, 0o644)
-	}
-	if err != nil {
-		log.Print("CPU profile: ", err)
-	}
 }
 
 func (s *korvelSystem) listProcessIDs() (processIDs []int) {

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"korvel.example/korvel/benchmarks/internal/client"
+	"korvel.example/korvel/benchmarks/internal/cpuset"
+	"korvel.example/korvel/benchmarks/internal/natscluster"
 	"korvel.example/korvel/internal/localcluster"
 )
 
@@ -45,7 +47,7 @@ type system interface {
 
 func main() {
 	localcluster.RunNodeIfRequested()
-	runNATSServerIfRequested()
+	natscluster.RunServerIfRequested()
 	o := options{rates: []float64{40_000, 0}}
 	flag.StringVar(&o.system, "system", "korvel", "korvel or nats")
 	flag.Func("rates", "messages per second of each phase; 0 is a closed loop (default 40000,0)", o.parseRates)
@@ -110,7 +112,7 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := pinProcesses(o, target.listProcessIDs()); err != nil {
+	if err := cpuset.PinProcesses(target.listProcessIDs(), o.coresPerNode); err != nil {
 		return err
 	}
 	load.startSenders(ctx, target)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"korvel.example/korvel/benchmarks/internal/report"
 	"korvel.example/korvel/internal/shard"
@@ -54,7 +53,7 @@ func runPhases(ctx context.Context, load *generator, target system) error {
 		shard.SleepContext(ctx, time.Until(warmupStart))
 		load.runLoad(ctx, rate, warmupStart, begin)
 		if profiled, isKorvel := target.(*korvelSystem); isKorvel && load.profilePath != "" {
-			go profiled.saveProfile(ctx)
+			go report.SaveCPUProfile(ctx, profiled.cluster.Nodes()[0], load.duration, load.profilePath)
 		}
 		before, beforeErr := takeSample(load, target)
 		load.runLoad(ctx, rate, begin, begin.Add(load.duration))
@@ -111,36 +110,4 @@ func takeSample(load *generator, target system) (sample, error) {
 		}
 	}
 	return usage, nil
-}
-
-// pinProcesses gives each server its own cores of this process's affinity mask, and the generator
-// the others. If the mask is too small for that, all processes share it.
-func pinProcesses(o *options, serverIDs []int) error {
-	var remaining unix.CPUSet
-	err := unix.SchedGetaffinity(0, &remaining)
-	if remaining.Count() <= len(serverIDs)*o.coresPerNode {
-		log.Printf("the servers and the generator share %d cores", remaining.Count())
-		return err
-	}
-	for _, processID := range serverIDs {
-		var cores unix.CPUSet
-		for core := 0; cores.Count() < o.coresPerNode; core++ {
-			if remaining.IsSet(core) {
-				cores.Set(core)
-				remaining.Clear(core)
-			}
-		}
-		err = errors.Join(err, pinThreads(processID, &cores))
-	}
-	return errors.Join(err, pinThreads(os.Getpid(), &remaining))
-}
-
-func pinThreads(processID int, cores *unix.CPUSet) error {
-	threads, err := procfs.AllThreads(processID)
-	for _, thread := range threads {
-		if pinErr := unix.SchedSetaffinity(thread.PID, cores); pinErr != nil && !errors.Is(pinErr, unix.ESRCH) {
-			return pinErr
-		}
-	}
-	return err
 }

@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"korvel.example/korvel/internal/sim/history"
 )
 
 // Latency summarizes durations, in milliseconds.
@@ -27,6 +29,12 @@ func SummarizeLatencies(latencies []time.Duration) Latency {
 		return RoundFigure(latencies[int(quantile*float64(len(latencies)-1))].Seconds() * 1e3)
 	}
 	return Latency{len(latencies), getQuantile(0.5), getQuantile(0.99), getQuantile(1)}
+}
+
+// SummarizeHistogram returns upper bounds of the quantiles of h.
+func SummarizeHistogram(h *history.Histogram) Latency {
+	getQuantile := func(quantile float64) float64 { return RoundFigure(h.ComputeQuantile(quantile).Seconds() * 1e3) }
+	return Latency{int(h.CountSamples()), getQuantile(0.5), getQuantile(0.99), getQuantile(1)}
 }
 
 // RoundFigure rounds value to two decimal digits.

@@ -27,6 +27,9 @@ type innerGroup struct {
 	leafKeys   []mls.LeafSecrets
 }
 
+// DeriveDeviceSeed returns the Ed25519 seed of the key of the device at index.
+func (p *Population) DeriveDeviceSeed(index int) []byte { return p.deriveSecret("device key", index) }
+
 func (p *Population) deriveInnerGroup(user int) (*innerGroup, error) {
 	planned, inner := p.plan.Users[user], &innerGroup{}
 	creation := mls.CreateOptions{
@@ -37,7 +40,7 @@ func (p *Population) deriveInnerGroup(user int) (*innerGroup, error) {
 	for offset := range leaves {
 		// BuildInnerLeaf reads only the seed, and derives the public half.
 		key := make(ed25519.PrivateKey, ed25519.PrivateKeySize)
-		copy(key, p.deriveSecret("device key", planned.FirstDevice+offset))
+		copy(key, p.DeriveDeviceSeed(planned.FirstDevice+offset))
 		options, err := clientAssembler.BuildInnerLeaf(key)
 		if err != nil {
 			return nil, err
