@@ -109,18 +109,28 @@ type worker struct {
 
 // Run executes the workload and writes the history to options.HistoryPath. It stops everything that
 // it started. A broken promise is no error here: the checker finds it in the history.
-func Run(ctx context.Context, options Options) (err error) {
-	w := &worker{Options: options, plan: plan.New(options.Workload), startedAt: time.Now()}
-	w.metrics = newMetrics(w.plan)
-	if w.logFile, err = os.OpenFile(filepath.Join(w.Directory, "devices.log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600); err != nil {
+func Run(ctx context.Context, options Options) error {
+	w, err := newWorker(options)
+	if err != nil {
 		return err
 	}
 	defer w.logFile.Close()
-	w.logger = slog.New(slog.NewTextHandler(w.logFile, nil))
 	phases, err := w.selectPhases()
 	if err != nil {
 		return err
 	}
+	return w.runAndRecord(ctx, phases...)
+}
+
+func newWorker(options Options) (w *worker, err error) {
+	w = &worker{Options: options, startedAt: time.Now(), plan: plan.New(options.Workload)}
+	w.metrics = newMetrics(w.plan)
+	w.logFile, err = os.OpenFile(filepath.Join(w.Directory, "devices.log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	w.logger = slog.New(slog.NewTextHandler(w.logFile, nil))
+	return w, err
+}
+
+func (w *worker) runAndRecord(ctx context.Context, phases ...func(context.Context) error) (err error) {
 	if w.recorder, err = history.NewRecorder(w.HistoryPath); err != nil {
 		return err
 	}
