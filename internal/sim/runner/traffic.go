@@ -6,8 +6,6 @@ import (
 	"math"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/plan"
@@ -26,8 +24,8 @@ var errSkipped = errors.New("skipped by a load generator that was behind")
 // runTraffic starts each local operation of organization at its scheduled time, whether or not
 // earlier ones have finished, and then waits for all of them.
 func (w *worker) runTraffic(ctx context.Context, organization *plan.Organization, start time.Time) {
-	var operations errgroup.Group
-	operations.SetLimit(maxInFlightOperations)
+	operations := newTaskPool(ctx, maxInFlightOperations)
+	defer operations.waitForTasks()
 	maxMessageCounts := map[uint64]uint64{}
 	for operation := range w.plan.GenerateTraffic(organization) {
 		if operation.Kind == plan.OperationSend {
@@ -46,11 +44,10 @@ func (w *worker) runTraffic(ctx context.Context, organization *plan.Organization
 			w.skipOperation(operation, lag)
 			continue
 		}
-		isStarted := operations.TryGo(func() error {
+		isStarted := operations.tryStart(func(ctx context.Context) {
 			lag := time.Since(scheduled)
 			err := d.runOperation(ctx, operation, scheduled)
 			w.metrics.addOperation(operation, lag, time.Since(scheduled), err)
-			return nil
 		})
 		if !isStarted {
 			w.skipOperation(operation, operationTimeout)
@@ -62,7 +59,6 @@ func (w *worker) runTraffic(ctx context.Context, organization *plan.Organization
 		}
 	}
 	w.scheduled.addGroups(maxMessageCounts)
-	w.reportError("run traffic", operations.Wait())
 }
 
 // skipOperation counts operation as skipped and as failed.
