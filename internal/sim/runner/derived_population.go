@@ -44,6 +44,14 @@ func (w *worker) derivePopulation(ctx context.Context) (err error) {
 	if err := runStep(ctx, w, "derive devices", 1, w.localUsers, w.deriveDevices); err != nil {
 		return err
 	}
+	for _, group := range w.groups {
+		if owner := w.getOwner(group.ID); owner != nil && w.hasRevokedMember(group) {
+			owner.sendsProbes = true
+		}
+	}
+	for _, r := range w.revocations {
+		r.thefts[0].getColleagueDevice().sendsProbes = true // It may own the groups of stale adds.
+	}
 	// A task waits while a sibling's store is behind.
 	batches := slices.Collect(slices.Chunk(w.groups, groupsPerTask))
 	return runStep(ctx, w, "derive batches of groups", tasksPerCore, batches, func(ctx context.Context, groups []*plan.Group) error {
@@ -91,6 +99,11 @@ func (w *worker) deriveDevices(_ context.Context, user int) error {
 	return nil
 }
 
+// mayConnect is false for a device that needs no groups, because at most its key is used.
+func (d *simulatedDevice) mayConnect() bool {
+	return d.isOnline || d.isReturning || d.sendsProbes || d.worker.plan.IsRevoked(d.user)
+}
+
 func (w *worker) deriveGroup(ctx context.Context, planned *plan.Group) (err error) {
 	var group *population.Group
 	for index, user := range planned.Members {
@@ -98,9 +111,7 @@ func (w *worker) deriveGroup(ctx context.Context, planned *plan.Group) (err erro
 			continue
 		}
 		for _, d := range w.getDevices(int(user)) {
-			// Any other device only sends the probes of the groups that it owns.
-			followsAllGroups := d.isOnline || d.isReturning || w.plan.IsRevoked(d.user)
-			if d.Device == nil || !followsAllGroups && (index > 0 || !w.hasRevokedMember(planned)) {
+			if !d.mayConnect() {
 				continue
 			}
 			if group == nil {

@@ -86,6 +86,8 @@ type simulatedDevice struct {
 	isOnline, isStolen bool
 	// isReturning marks an offline device that connects and is checked after the measured phase.
 	isReturning bool
+	// sendsProbes marks a derived device that connects in verification even if it is offline.
+	sendsProbes bool
 	// connectionMutex is read-locked by operations, so that a reconnect does not abort them.
 	connectionMutex sync.RWMutex
 	commitCount     atomic.Int64

@@ -3,6 +3,7 @@ package runner
 import (
 	"cmp"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -115,7 +116,9 @@ func describeCause(err error) string {
 	for errors.Unwrap(err) != nil {
 		err = errors.Unwrap(err)
 	}
-	return err.Error()
+	// Joined errors name nodes after their first cause.
+	cause, _, _ := strings.Cut(err.Error(), "\n")
+	return cause
 }
 
 // addError reports whether message was kept.
