@@ -152,9 +152,7 @@ func (c *connection) handleRequestField(field wireField) error {
 	if field.number != fieldRequests {
 		return nil
 	}
-	// Even a refusal is output, so a client that does not read is not read either.
-	for (c.outbox.exceedsBacklog(responseBacklogBytes) || c.reads.isFull(len(c.sessions))) && shard.SleepContext(c.ctx, backlogPollInterval) {
-	}
+	c.waitForBacklog()
 	r, err := parseRequest(field.bytes)
 	if err != nil {
 		return err
@@ -163,6 +161,21 @@ func (c *connection) handleRequestField(field wireField) error {
 		c.outbox.sendError(r.id, refusal)
 	}
 	return c.ctx.Err()
+}
+
+// waitForBacklog stops reading a client that does not read, because even a refusal is output.
+func (c *connection) waitForBacklog() {
+	isFull := func() bool { return c.outbox.exceedsBacklog(responseBacklogBytes) || c.reads.isFull(len(c.sessions)) }
+	if !isFull() {
+		return
+	}
+	// The acknowledgements are behind the request that waits here.
+	wasEnabled := c.outbox.disableWindow()
+	for isFull() && shard.SleepContext(c.ctx, backlogPollInterval) {
+	}
+	if wasEnabled {
+		c.outbox.acknowledgeOutput(0)
+	}
 }
 
 // handleRequest starts serving r, or returns why it is refused.

@@ -57,9 +57,10 @@ func (o *outbox) acknowledgeOutput(offset uint64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	w, now, hadSpace := &o.window, readClock(), o.window.hasSpace()
-	if !w.isEnabled {
-		w.isEnabled, w.limit = true, traffic.NewWindow(traffic.DeviceLinkPolicy)
+	if w.limit.GetSize() == 0 {
+		w.limit = traffic.NewWindow(traffic.DeviceLinkPolicy)
 	}
+	w.isEnabled = true
 	for ; len(w.probes) > 0 && uint64(w.probes[0].offset) <= offset; w.probes = w.probes[1:] {
 		probe := w.probes[0]
 		w.acknowledgedOffset = probe.offset
@@ -68,6 +69,17 @@ func (o *outbox) acknowledgeOutput(offset uint64) {
 	if !hadSpace {
 		o.startWriter()
 	}
+}
+
+// disableWindow lets output flow without acknowledgements until the next acknowledgeOutput.
+func (o *outbox) disableWindow() (wasEnabled bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	w := &o.window
+	wasEnabled, w.isEnabled = w.isEnabled, false
+	w.probes, w.acknowledgedOffset = nil, w.sentOffset
+	o.startWriter()
+	return wasEnabled
 }
 
 // takeOrdinaryFrame returns the oldest frame or its next fragment, as far as the window permits, and

@@ -19,8 +19,9 @@ const (
 	// linkBytesPerMessage is what a message costs the link: forwarding, replication and pushes.
 	linkBytesPerMessage = (1 + followerCount + recipientCount) * messageBytes
 	deviceRoundTrip     = 50 * time.Millisecond
-	overloadDuration    = 20 * time.Second
-	overloadFactor      = 3
+	// maxServedCount shortens the overload of a fast model.
+	maxServedCount = 30_000
+	overloadFactor = 3
 )
 
 var modelLayout = shard.Layout{AccountShardCount: 1, GroupShardCount: 8}
@@ -149,6 +150,7 @@ type overloadResult struct {
 func runOverload(t *testing.T, config modelConfig) (result overloadResult) {
 	synctest.Test(t, func(t *testing.T) {
 		n, capacity := startModelNode(t.Context(), config), min(config.linkCapacity, config.processorCapacity)
+		overloadDuration := min(time.Minute, time.Second*maxServedCount/time.Duration(capacity))
 		idleTime := n.measureRevocation()
 		offeredCount := n.offerMessages(capacity/2, 2*time.Second)
 		var revocationTimes []time.Duration
@@ -181,13 +183,21 @@ func TestOverloadServesCapacityAndRevocations(t *testing.T) {
 		"30 Mbit/s":     {linkCapacity: 100, processorCapacity: ample, peerRoundTrip: time.Millisecond},
 		"450 Mbit/s":    {linkCapacity: 1500, processorCapacity: ample, peerRoundTrip: 3 * time.Millisecond},
 		"distant peers": {linkCapacity: 500, processorCapacity: ample, peerRoundTrip: 80 * time.Millisecond},
-		"processor":     {linkCapacity: ample, processorCapacity: 2000, peerRoundTrip: time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if result := runOverload(t, config); result.utilization < 0.9 || result.slowdown > 2 {
 				t.Error("expected at least 0.9 of capacity, and revocations at most twice as slow")
 			}
 		})
+	}
+}
+
+// A queue that is short enough for twice the idle time halves the real throughput (journal/overload.md).
+func TestProcessorOverloadKeepsTheQueueNearItsTarget(t *testing.T) {
+	result := runOverload(t, modelConfig{linkCapacity: 1_000_000, processorCapacity: 2000, peerRoundTrip: time.Millisecond})
+	maxSlowdown := 1 + 2*float64(policies[Message].targetDelay)/float64(deviceRoundTrip)
+	if result.utilization < 0.9 || result.slowdown > maxSlowdown {
+		t.Errorf("expected at least 0.9 of capacity, and revocations at most %g times as slow", maxSlowdown)
 	}
 }
 
@@ -198,7 +208,7 @@ func TestEachControlLoopIsNeeded(t *testing.T) {
 		"windows":  {linkCapacity: 1_000_000, processorCapacity: 500, peerRoundTrip: time.Millisecond, lacksWindows: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if result := runOverload(t, config); result.slowdown < 2 && result.utilization > 0.9 {
+			if result := runOverload(t, config); result.slowdown < 20 && result.utilization > 0.9 {
 				t.Error("expected a goal to be missed without this loop")
 			}
 		})

@@ -53,8 +53,8 @@ type policy struct {
 	timeout time.Duration
 	// targetDelay is the latency that a window may add.
 	targetDelay time.Duration
-	// minWindowCount is the minimum size of a window, in small requests. It is higher for those that may
-	// wait for others of their own group or account.
+	// minWindowCount is the minimum size of a window, in small requests. Messages are cheap only in
+	// batches, so smaller values here or in targetDelay cost throughput (journal/overload.md).
 	minWindowCount int64
 	// appendsRecord marks a request that causes pushes, and so waits while they lag by over maxPushLag.
 	// Later commits invalidate it, so the newest goes first once the oldest has waited for StaleAge.
@@ -68,11 +68,11 @@ var policies = [kindCount]policy{
 	Authentication: {traffic.Revocation, authenticationPool, 4, 8, 30 * second, 0, 0, false},
 	Subscription:   {traffic.Interactive, subscriptionPool, 1, 8, 30 * second, 0, 0, false},
 	LongPoll:       {traffic.Interactive, longPollPool, 4, 8, 30 * second, 0, 0, false},
-	Message:        {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 25 * millisecond, 4, true},
-	Read:           {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 25 * millisecond, 8, false},
-	Write:          {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 50 * millisecond, 16, false},
+	Message:        {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 150 * millisecond, 64, true},
+	Read:           {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 150 * millisecond, 16, false},
+	Write:          {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 300 * millisecond, 16, false},
 	// A commit that has waited for long has probably lost its epoch.
-	Commit: {traffic.Interactive, ordinaryPool, 1, 8, 10 * second, 50 * millisecond, 16, true},
+	Commit: {traffic.Interactive, ordinaryPool, 1, 8, 10 * second, 300 * millisecond, 16, true},
 }
 
 // The policy that all kinds share.
@@ -84,7 +84,7 @@ const (
 	// StaleAge is the wait after which a message or commit may have lost its epoch.
 	StaleAge = time.Second
 	// InitialWindowCount is the first size of a window, in small requests.
-	InitialWindowCount = 32
+	InitialWindowCount = 64
 
 	shardDivisor, groupDivisor = 4, 16
 	// A session or group that has fairShareBytes in flight waits fairSharePenalty longer than others.
