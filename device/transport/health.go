@@ -18,8 +18,9 @@ const (
 	// Otherwise it loses one part in idlePingDecayDivisor with each push, and so settles at a
 	// few times the usual gap between pushes. The maximum leaves an idle sibling 35 s for its refresh (P3).
 	minIdlePingDelay, maxIdlePingDelay = 1250 * time.Millisecond, 20 * time.Second
-	// maxActivePingDelay bounds the first delay after a push.
-	maxActivePingDelay   = 10 * time.Second
+	// maxActivePingDelay bounds the delay for activeDuration after a push.
+	maxActivePingDelay   = 9 * time.Second
+	activeDuration       = time.Minute
 	idlePingDecayDivisor = 32
 	// The read timeout is how long a ping or a dial may go unanswered.
 	minReadTimeout = 2 * time.Second
@@ -64,6 +65,7 @@ type health struct {
 	// The connection's mutex guards the remaining fields.
 	timer     *time.Timer
 	checkTime time.Duration
+	pushTime  time.Duration
 	// pingTime is that of the latest ping.
 	pingTime time.Duration
 	// requestTime is that of the first request since the node was last heard.
@@ -142,8 +144,9 @@ func (c *connection) expectResponse() {
 // recordPush is called with the connection's mutex held.
 func (h *health) recordPush() {
 	h.idlePingDelay = min(max(h.idlePingDelay-h.idlePingDelay/idlePingDecayDivisor, minIdlePingDelay), maxActivePingDelay)
-	if now := h.getLastReadTime(); h.checkTime > now+h.idlePingDelay {
-		h.scheduleCheck(now, now+h.idlePingDelay)
+	h.pushTime = h.getLastReadTime()
+	if h.checkTime > h.pushTime+h.idlePingDelay {
+		h.scheduleCheck(h.pushTime, h.pushTime+h.idlePingDelay)
 	}
 }
 
@@ -167,6 +170,8 @@ func (c *connection) pingIfSilent(now time.Duration) {
 	silenceStart, delay, maxDelay := h.getLastReadTime(), &h.idlePingDelay, maxIdlePingDelay
 	if len(c.queue.pending) > 0 {
 		silenceStart, delay, maxDelay = max(silenceStart, h.requestTime), &h.busyPingDelay, maxBusyPingDelay
+	} else if now-h.pushTime < activeDuration {
+		maxDelay = maxActivePingDelay
 	}
 	if now < silenceStart+*delay {
 		h.scheduleCheck(now, silenceStart+*delay)

@@ -47,7 +47,7 @@ func (q Queue) String() string {
 // The policies of the two bottlenecks between nodes. The delay to one peer includes that of the node's
 // own link, so its target is higher: otherwise pushes to devices would displace the traffic to peers.
 var (
-	NodeLinkPolicy = WindowPolicy{16 * time.Millisecond, 16 << 10, 1 << 20, 64 << 20, 15 * time.Millisecond, false}
+	NodeLinkPolicy = WindowPolicy{13 * time.Millisecond, 16 << 10, 1 << 20, 64 << 20, 15 * time.Millisecond, false}
 	PeerLinkPolicy = WindowPolicy{60 * time.Millisecond, 32 << 10, 1 << 20, 64 << 20, 15 * time.Millisecond, false}
 )
 

@@ -14,7 +14,7 @@ const (
 	// A window doubles in each round trip only after this many intervals without a standing queue.
 	slowStartIntervalCount = 16
 	// The target is at least this part of a long round trip, over which a window reacts slowly.
-	roundTripTargetDivisor = 4
+	roundTripTargetDivisor = 2
 	// baseDelayDivisor is the inverse of the part of a foreign delay that one interval adds to the base.
 	baseDelayDivisor = 8
 	// slowBaseDelayStep, in each interval, follows a route that has become longer.
