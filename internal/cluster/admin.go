@@ -16,6 +16,8 @@ import (
 // clientNodeID identifies an operator's connection, which is not a member.
 const clientNodeID = rafthost.MaxNodeID + 1
 
+const maxConnectAttempts = 3
+
 // Connect returns a Node that only administers the cluster of seeds. It
 // neither listens nor appears in the topology.
 func Connect(ctx context.Context, tlsConfig *tls.Config, seeds []Member) (*Node, error) {
@@ -24,6 +26,30 @@ func Connect(ctx context.Context, tlsConfig *tls.Config, seeds []Member) (*Node,
 	}
 	config := Config{NodeID: clientNodeID, GatewayOnly: true, TLS: tlsConfig, InitialMembers: seeds}
 	config.applyDefaults()
+	n, err := discoverAsClient(ctx, config)
+	// The topology's addresses replace those of the seeds. A seed that has just moved has yet to record its new one.
+	for attempt := 1; err == nil && attempt < maxConnectAttempts; attempt++ {
+		if topology, _ := n.discoverNodes(ctx, n.listSeedNodes(), 0); topology != nil {
+			break
+		}
+		_ = n.Close() // It stores nothing.
+		shard.SleepContext(ctx, config.getReportInterval())
+		n, err = discoverAsClient(ctx, config)
+	}
+	if err != nil {
+		return nil, err
+	}
+	n.goroutines.Go(func() {
+		for shard.SleepContext(n.ctx, config.getReportInterval()) {
+			if newer := n.sampleNewerTopology(); newer != nil {
+				n.publishTopology(newer)
+			}
+		}
+	})
+	return n, nil
+}
+
+func discoverAsClient(ctx context.Context, config Config) (*Node, error) {
 	// A router is built for one layout, so a first node discovers the layout.
 	discoverer := newNode(config)
 	topology, err := discoverer.discoverTopology(ctx)
@@ -33,13 +59,6 @@ func Connect(ctx context.Context, tlsConfig *tls.Config, seeds []Member) (*Node,
 	config.Layout = topology.Layout
 	n := newNode(config)
 	n.publishTopology(topology)
-	n.goroutines.Go(func() {
-		for shard.SleepContext(n.ctx, config.getReportInterval()) {
-			if newer := n.sampleNewerTopology(); newer != nil {
-				n.publishTopology(newer)
-			}
-		}
-	})
 	return n, nil
 }
 
