@@ -25,6 +25,7 @@ func newPopulateCommand() *cobra.Command {
 	loadWorkload := addSeedFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		start, output := time.Now(), log.New(command.OutOrStdout(), "", 0)
+		setGCPercent(populateGCPercent)
 		w, err := loadWorkload(arguments[0])
 		if err = cmp.Or(err, startProfiler(*pprofAddress)); err != nil {
 			return err

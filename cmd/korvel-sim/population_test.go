@@ -58,5 +58,5 @@ func TestWorkersDeriveThePopulationOfAnExternalCluster(t *testing.T) {
 func TestDerivedOfflineOwnerFollowsAllItsGroups(t *testing.T) {
 	path := writeTinyVariant(t, "online_fraction = 0.6", "online_fraction = 0.15", "groups_per_user = 3", "groups_per_user = 8",
 		"groups = 5", "groups = 25", "commits_per_second = 4", "commits_per_second = 10", "remove = 1", "remove = 20")
-	runForReport(t, "run", path, "--derive-population")
+	runForReport(t, "run", path, "--derive-population", "--seed=4")
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// gcPercent quarters the collector's work on the heap of the background devices.
 	gcPercent = 400
+	// populateGCPercent is lower, because that heap is cheap to mark and new pages are not.
+	populateGCPercent = 100
 	// memoryLimitFraction of the machine's memory makes the collector work harder instead.
 	memoryLimitFraction = 0.7
 	// niceIncrement gives a thread of a sibling, node or probe nine times the weight of a worker's.
@@ -22,12 +24,16 @@ const (
 
 // limitResources leaves memory and CPU time to the processes that the simulator measures.
 func limitResources() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
+	setGCPercent(gcPercent)
 	limitMemory(1)
 	if err := priority.SetNiceIncrement(os.Getpid(), niceIncrement); err != nil {
 		fmt.Fprintln(os.Stderr, "korvel-sim: keeping the normal CPU priority:", err)
+	}
+}
+
+func setGCPercent(percent int) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(percent)
 	}
 }
 

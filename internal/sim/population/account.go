@@ -2,6 +2,7 @@ package population
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/deviceengine"
@@ -30,13 +31,15 @@ type innerGroup struct {
 // DeriveDeviceSeed returns the Ed25519 seed of the key of the device at index.
 func (p *Population) DeriveDeviceSeed(index int) []byte { return p.deriveSecret("device key", index) }
 
-func (p *Population) deriveInnerGroup(user int) (*innerGroup, error) {
+// deriveInnerGroup repeats the first leaf in place of those from deviceCount on. That leaves the derivation
+// epoch unchanged, since it depends only on the epoch secret and the number of leaves.
+func (p *Population) deriveInnerGroup(user, deviceCount int) (*innerGroup, error) {
 	planned, inner := p.plan.Users[user], &innerGroup{}
 	creation := mls.CreateOptions{
 		Suite: suite, GroupID: p.deriveSecret("inner ID", user)[:len(deviceengine.GroupID{})],
 		EpochSecret: p.deriveSecret("inner epoch", user),
 	}
-	leaves := make([]*mls.LeafNode, planned.DeviceCount)
+	leaves := make([]*mls.LeafNode, deviceCount)
 	for offset := range leaves {
 		// BuildInnerLeaf reads only the seed, and derives the public half.
 		key := make(ed25519.PrivateKey, ed25519.PrivateKeySize)
@@ -53,6 +56,7 @@ func (p *Population) deriveInnerGroup(user int) (*innerGroup, error) {
 		}
 		inner.deviceKeys, inner.leafKeys = append(inner.deviceKeys, key), append(inner.leafKeys, getLeafKeys(options))
 	}
+	leaves = append(leaves, slices.Repeat(leaves[:1], planned.DeviceCount-deviceCount)...)
 	getLeaf := func(index int) (*mls.LeafNode, []byte) { return leaves[index], leaves[index].Marshal() }
 	inner.groupAssembly = mlsAssembler.StartGroup(innerConfig, creation, len(leaves), getLeaf).(groupAssembly)
 	return inner, inner.Finish()
@@ -81,7 +85,7 @@ type virtualClient struct {
 }
 
 func (p *Population) deriveClient(user int) (*virtualClient, error) {
-	inner, err := p.deriveInnerGroup(user)
+	inner, err := p.deriveInnerGroup(user, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +134,7 @@ func (p *Population) DeriveAccount(user int) (*Account, error) {
 	if err != nil {
 		return nil, err
 	}
-	inner, err := p.deriveInnerGroup(user)
+	inner, err := p.deriveInnerGroup(user, p.plan.Users[user].DeviceCount)
 	if err != nil {
 		return nil, err
 	}

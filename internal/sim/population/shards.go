@@ -25,9 +25,9 @@ import (
 const (
 	// A shard is built in batches, each in a store of its own, so that all cores work on it. The only row that
 	// two batches share holds the shard's counters, and that of any batch is valid.
-	accountsPerBatch, groupsPerBatch = 64, 1024
-	// maxLoadedShards bounds memory, and lets some shards be written while another is built.
-	maxLoadedShards = 3
+	accountsPerBatch, groupsPerBatch = 16, 128
+	// maxLoadedShards bounds memory, and lets a shard be written while the next is built.
+	maxLoadedShards = 2
 )
 
 // shardBuilder computes the rows of shards. They are equal on all machines.
@@ -130,7 +130,7 @@ func (b *shardBuilder) buildBatches(ctx context.Context, batches [][]int, writeB
 			}
 			store := shard.NewMemoryStore()
 			err := writeBatch(store, batch)
-			lists[index] = listRows(store)
+			lists[index] = packRows(store)
 			return err
 		})
 	}
