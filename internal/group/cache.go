@@ -7,7 +7,7 @@ type Cache[V any] struct {
 	limitBytes   int
 	newerBytes   int
 	newer, older map[ID]cacheEntry[V]
-	// generation rises whenever entries are dropped.
+	// generation rises by one for each generation that is dropped.
 	generation uint64
 }
 
@@ -55,5 +55,5 @@ func (c *Cache[V]) Put(id ID, value V, size int) {
 // dropEntries empties the cache.
 func (c *Cache[V]) dropEntries() {
 	c.older, c.newer, c.newerBytes = nil, map[ID]cacheEntry[V]{}, 0
-	c.generation++
+	c.generation += 2
 }

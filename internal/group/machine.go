@@ -16,6 +16,8 @@ const (
 	protobufCommandFormat = 0x10
 	messageCommandFormat  = 0x11
 	archiveCommandFormat  = 0x12
+	// hintedMessageFormat is a message command, a hint and the hint's length in two bytes.
+	hintedMessageFormat = 0x13
 )
 
 // Machine is the deterministic state machine of one group shard.
@@ -26,6 +28,7 @@ type Machine struct {
 	// groups and counters are derived from the store and never affect a result.
 	groups   *Cache[*groupState]
 	counters *grouppb.Counters
+	coverage cacheCoverage
 	// keyBuffer and valueBuffer are reused for each record, since the store copies.
 	keyBuffer, valueBuffer []byte
 	transaction            transaction
@@ -33,7 +36,9 @@ type Machine struct {
 
 // NewMachine returns a state machine whose cache holds at most about getCacheBytes().
 func NewMachine(getCacheBytes func() int) *Machine {
-	return &Machine{getCacheBytes: getCacheBytes, groups: NewCache[*groupState](getCacheBytes())}
+	m := &Machine{getCacheBytes: getCacheBytes, groups: NewCache[*groupState](getCacheBytes())}
+	m.ResetCaches() // The coverage starts at the first command.
+	return m
 }
 
 // ResetCaches implements shard.StateMachine.
@@ -98,9 +103,10 @@ type transaction struct {
 func (m *Machine) Apply(store shard.Store, command []byte) any {
 	m.cacheMutex.Lock()
 	defer m.cacheMutex.Unlock()
+	m.coverage.startCommand(store.GetAppliedIndex(), m.groups.generation)
 	t := &m.transaction
 	*t = transaction{View: View{reader: store}, machine: m, store: store, result: &Result{}}
-	if len(command) > messageHeaderBytes && command[0] == messageCommandFormat {
+	if len(command) > messageHeaderBytes && (command[0] == messageCommandFormat || command[0] == hintedMessageFormat) {
 		t.result.Err = t.applyMessage(command)
 	} else if len(command) > 0 && command[0] == protobufCommandFormat {
 		t.result.Err = t.applyCommand(decodeRow[grouppb.Command](&t.View, command[1:]))

@@ -24,7 +24,11 @@ func encodeAdmission(id group.ID, admission *group.Admission) []byte {
 }
 
 func encodeMessage(id group.ID, user string, generation, content int, cursor uint64) []byte {
-	message := mls.Message{Private: &mls.PrivateMessage{GroupID: id[:], ContentType: mls.ContentApplication, Ciphertext: fmt.Append(nil, generation, content)}}
+	return encodeMessageInEpoch(id, 0, user, generation, content, cursor)
+}
+
+func encodeMessageInEpoch(id group.ID, epoch uint64, user string, generation, content int, cursor uint64) []byte {
+	message := mls.Message{Private: &mls.PrivateMessage{GroupID: id[:], Epoch: epoch, ContentType: mls.ContentApplication, Ciphertext: fmt.Append(nil, generation, content)}}
 	return grouptest.Must(group.EncodeMessage(id, user, &korvelv1.SendRequest{Message: message.Marshal(), GenerationId: fmt.Append(nil, generation), AfterSequence: cursor}))
 }
 

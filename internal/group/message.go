@@ -38,13 +38,14 @@ func EncodeMessage(id ID, user string, request *korvelv1.SendRequest) ([]byte, e
 		hash := sha256.Sum256(request.Message)
 		generationID = hash[:]
 	}
-	command := make([]byte, 0, messageHeaderBytes+recordOverheadBytes+len(user)+len(generationID)+len(request.Message))
+	command := make([]byte, 0, messageHeaderBytes+recordOverheadBytes+len(user)+len(generationID)+len(request.Message)+typicalHintBytes)
 	command = binary.BigEndian.AppendUint64(append(append(command, messageCommandFormat), id[:]...), request.AfterSequence)
 	record := korvelv1.Record{Kind: korvelv1.Record_MESSAGE, Epoch: message.Private.Epoch, User: user, Body: request.Message}
 	return appendRecord(command, &record, generationID, nil), nil
 }
 
 func (v *View) parseMessageCommand(command []byte) (id ID, cursor uint64, message storedRecord) {
+	command, _ = splitHint(command)
 	return ID(command[1:]), binary.BigEndian.Uint64(command[messageCursorOffset:]), v.parseRecord(command[messageHeaderBytes:])
 }
 
@@ -53,7 +54,8 @@ func (v *View) parseMessageCommand(command []byte) (id ID, cursor uint64, messag
 // nor a sibling's message of the same generation can be there.
 func (t *transaction) applyMessage(command []byte) (err error) {
 	id, cursor, message := t.parseMessageCommand(command)
-	group := t.loadGroup(id)
+	command, hint := splitHint(command)
+	group := t.loadHintedGroup(id, message.user, hint)
 	if group == nil {
 		return NewNotMemberError(id, string(message.user))
 	}
@@ -88,7 +90,7 @@ func (t *transaction) isMember(group *groupState, user []byte) bool {
 	if group.hasSender(user) {
 		return true
 	}
-	if group.hasAllSenders() || t.GetMember(group.id, string(user)).GetState() != korvelv1.Membership_MEMBER {
+	if group.hasAllSenders() || !t.HasLeaf(group.id, string(user)) {
 		return false
 	}
 	group.addSender(user)

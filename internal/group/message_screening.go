@@ -23,32 +23,41 @@ func (g *groupState) checkMessageEpoch(epoch uint64) error {
 	return nil
 }
 
-// NeedsScreening is false if the cache shows that the group accepts the epoch of a message command.
-// It does not block, and may be called during Apply.
-func (m *Machine) NeedsScreening(command []byte) bool {
-	id, _, message := new(View).parseMessageCommand(command) // EncodeMessage has built it.
+// TryScreenInCache returns the command to propose, which replaces command, if the cache shows that the group
+// accepts a message's sender and epoch. Otherwise it returns nil. It does not block, and may be called during Apply.
+func (m *Machine) TryScreenInCache(command []byte) []byte {
 	if !m.cacheMutex.TryLock() {
-		return true
+		return nil
 	}
-	defer m.cacheMutex.Unlock()
-	return m.needsScreening(id, message.epoch)
+	return m.screenAndUnlock(command, func() bool { return false })
 }
 
-// ConfirmScreening is NeedsScreening for a caller that can wait until Apply has finished one command.
-func (m *Machine) ConfirmScreening(command []byte) bool {
-	id, _, message := new(View).parseMessageCommand(command)
+// ScreenInCache is TryScreenInCache for a caller that can wait until Apply has finished one command. If the
+// cache lacks only the sender, it calls isMember, which reads the applied state.
+func (m *Machine) ScreenInCache(command []byte, isMember func() bool) []byte {
 	m.cacheMutex.Lock()
-	defer m.cacheMutex.Unlock()
-	return m.needsScreening(id, message.epoch)
+	return m.screenAndUnlock(command, isMember)
 }
 
-func (m *Machine) needsScreening(id ID, epoch uint64) bool {
+func (m *Machine) screenAndUnlock(command []byte, isMember func() bool) []byte {
+	id, _, message := new(View).parseMessageCommand(command) // EncodeMessage has built it.
 	group, found := m.groups.Peek(id)
-	return !found || group.checkMessageEpoch(epoch) != nil || group.EscrowUserCount > 0 && epoch != group.LastEscrowEpoch
+	if !found || group.checkMessageEpoch(message.epoch) != nil || group.EscrowUserCount > 0 && message.epoch != group.LastEscrowEpoch {
+		m.cacheMutex.Unlock()
+		return nil
+	}
+	hint, hasSender := group.encodeHint(make([]byte, 0, typicalHintBytes), m.coverage.appliedIndex), group.hasSender(message.user)
+	m.cacheMutex.Unlock()
+	if !hasSender && !isMember() {
+		return nil
+	}
+	return attachHint(command, hint)
 }
 
-// Screening is the outcome for a message that is not refused. If it is zero, the leader proposes the message.
+// Screening is the outcome for a message that is not refused.
 type Screening struct {
+	// Command replaces the screened command. The leader proposes it unless another field is set.
+	Command []byte
 	// CopySequence is that of an accepted copy of the message.
 	CopySequence uint64
 	// NeedsEscrow means that evicted users could not read the message.
@@ -58,23 +67,27 @@ type Screening struct {
 // ScreenMessage returns only final refusals, which are therefore right even on a deposed leader.
 func (v *View) ScreenMessage(command []byte) (Screening, error) {
 	id, cursor, message := v.parseMessageCommand(command)
-	group := v.readGroupRow(id)
+	group := v.readGroup(id)
 	if group == nil || message.epoch > group.Epoch {
-		return Screening{}, nil
+		return Screening{Command: command}, nil
 	}
 	refusal := group.checkMessageEpoch(message.epoch)
-	if refusal == nil && (group.EscrowUserCount == 0 || v.hasEscrow(group, message.epoch)) || cursor > v.GetPosition(id).Head {
-		return Screening{}, nil
+	isMember := v.HasLeaf(id, string(message.user))
+	if refusal == nil && (group.EscrowUserCount == 0 || v.hasEscrow(group, message.epoch)) || cursor > group.head {
+		if refusal == nil && isMember {
+			command = attachHint(command, group.encodeHint(nil, v.reader.GetAppliedIndex()))
+		}
+		return Screening{Command: command}, nil
 	}
 	// A retry whose first reply was lost must get its sequence, or the sender would encrypt it again.
 	if copySequence, _, err := v.AdvanceMessageCursor(command); copySequence != 0 || err != nil {
 		return Screening{CopySequence: copySequence}, err
 	}
-	if user := string(message.user); v.GetMember(id, user).GetState() != korvelv1.Membership_MEMBER {
+	if !isMember {
 		if refusal == nil {
-			return Screening{}, nil
+			return Screening{Command: command}, nil
 		}
-		return Screening{}, NewNotMemberError(id, user)
+		return Screening{}, NewNotMemberError(id, string(message.user))
 	}
-	return Screening{NeedsEscrow: refusal == nil}, refusal
+	return Screening{Command: command, NeedsEscrow: refusal == nil}, refusal
 }

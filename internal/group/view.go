@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // View reads a shard's applied state. It is valid only inside the callback that received it.
@@ -80,23 +81,14 @@ func (v *View) GetGroup(id ID) *grouppb.Group {
 	return getRow[grouppb.Group](v, groupTable.buildPrefix(id))
 }
 
-// readGroupRow is readGroup without the head.
-func (v *View) readGroupRow(id ID) *groupState {
+// readGroup returns nil if the group does not exist.
+func (v *View) readGroup(id ID) *groupState {
 	value, found := v.reader.Get(groupTable.buildPrefix(id))
 	if !found {
 		return nil
 	}
 	group := newGroupState(id)
 	v.unmarshalRow(&group.Group, value)
-	return group
-}
-
-// readGroup returns nil if the group does not exist.
-func (v *View) readGroup(id ID) *groupState {
-	group := v.readGroupRow(id)
-	if group == nil {
-		return nil
-	}
 	group.head = group.FirstSequence - 1
 	prefix := recordTable.buildPrefix(id)
 	if key := v.reader.FindLastKey(prefix, shard.ComputePrefixEnd(prefix)); key != nil {
@@ -123,6 +115,11 @@ func (v *View) GetPosition(id ID) Position { return v.readGroup(id).getPosition(
 // GetMember returns nil if user has never been in the group.
 func (v *View) GetMember(id ID, user string) *grouppb.Member {
 	return getRow[grouppb.Member](v, memberTable.buildNameKey(id, user))
+}
+
+// HasLeaf reports whether user is a member of the group and not evicted.
+func (v *View) HasLeaf(id ID, user string) bool {
+	return v.GetMember(id, user).GetState() == korvelv1.Membership_MEMBER
 }
 
 // GetEntitledMember returns the row of a user who has a leaf or may rejoin.

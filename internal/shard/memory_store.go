@@ -9,24 +9,28 @@ import (
 // MemoryStore is a Store in memory with constant-time cloning, for tests and
 // model checking of state machines. Only its reads are safe for concurrent use.
 type MemoryStore struct {
-	tree *btree.BTreeG[keyValue]
+	tree       *btree.BTreeG[keyValue]
+	writeCount uint64
 }
 
 type keyValue struct{ key, value []byte }
 
 // NewMemoryStore returns an empty store.
 func NewMemoryStore() *MemoryStore {
-	return &MemoryStore{btree.NewG(8, func(a, b keyValue) bool { return bytes.Compare(a.key, b.key) < 0 })}
+	return &MemoryStore{tree: btree.NewG(8, func(a, b keyValue) bool { return bytes.Compare(a.key, b.key) < 0 })}
 }
 
 // Clone returns an independent copy. It counts as a write for concurrency.
-func (s *MemoryStore) Clone() *MemoryStore { return &MemoryStore{s.tree.Clone()} }
+func (s *MemoryStore) Clone() *MemoryStore { return &MemoryStore{s.tree.Clone(), s.writeCount} }
 
 // Get implements Reader.
 func (s *MemoryStore) Get(key []byte) ([]byte, bool) {
 	item, found := s.tree.Get(keyValue{key: key})
 	return item.value, found
 }
+
+// GetAppliedIndex implements Reader. Without a log, each write counts as an entry.
+func (s *MemoryStore) GetAppliedIndex() uint64 { return s.writeCount }
 
 // Scan implements Reader.
 func (s *MemoryStore) Scan(start, end []byte, visit func(key, value []byte) bool) {
@@ -51,11 +55,15 @@ func (s *MemoryStore) ScanReverse(start, end []byte, visit func(key, value []byt
 
 // Set implements Store.
 func (s *MemoryStore) Set(key, value []byte) {
+	s.writeCount++
 	s.tree.ReplaceOrInsert(keyValue{bytes.Clone(key), bytes.Clone(value)})
 }
 
 // Delete implements Store.
-func (s *MemoryStore) Delete(key []byte) { s.tree.Delete(keyValue{key: key}) }
+func (s *MemoryStore) Delete(key []byte) {
+	s.writeCount++
+	s.tree.Delete(keyValue{key: key})
+}
 
 // DeleteSized implements Store.
 func (s *MemoryStore) DeleteSized(key []byte, _ int) { s.Delete(key) }

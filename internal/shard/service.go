@@ -23,6 +23,9 @@ type Reader interface {
 	// FindLastKey returns the highest key in [start, end), or nil, without
 	// reading its value.
 	FindLastKey(start, end []byte) []byte
+	// GetAppliedIndex returns the index of the last log entry whose commands have all
+	// been applied. One index means the same state on every replica.
+	GetAppliedIndex() uint64
 }
 
 // Store is a Reader that also writes. Reads observe earlier writes. Writes

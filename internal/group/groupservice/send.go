@@ -73,21 +73,21 @@ func (s *service) sendMessage(ctx context.Context, id group.ID, buffer *sendBuff
 		isDelayed: buffer.input.Caller.IsDelayed, deadline: deadline,
 	}
 	sendBuffers.Put(buffer)
-	switch {
-	case err != nil:
+	if err != nil {
 		reply.sendResponse(servicepb.NewErrorResponse(err), nil)
-	case s.NeedsScreening(command):
-		go c.screenMessage()
-	default:
+	} else if screened := s.TryScreenInCache(command); screened != nil {
+		c.command = screened
 		c.proposeMessage()
+	} else {
+		go c.screenMessage()
 	}
 }
 
 // screenMessage keeps a message that applied state refuses out of the Raft log (P8).
 func (c *messageCall) screenMessage() {
-	var screening group.Screening
 	var err error
-	if c.ConfirmScreening(c.command) {
+	screening := group.Screening{Command: c.ScreenInCache(c.command, c.isSenderMember)}
+	if screening.Command == nil {
 		err = c.scanSnapshot(func(view *group.View) (err error) {
 			screening, err = view.ScreenMessage(c.command)
 			if screening.NeedsEscrow && c.canEscrow {
@@ -96,7 +96,17 @@ func (c *messageCall) screenMessage() {
 			return err
 		})
 	}
+	c.command = screening.Command
 	c.finishSearch(screening.CopySequence, err)
+}
+
+// isSenderMember is false after an error, which the full screening then reports.
+func (c *messageCall) isSenderMember() (isMember bool) {
+	err := c.scanSnapshot(func(view *group.View) error {
+		isMember = view.HasLeaf(c.id, c.user)
+		return nil
+	})
+	return isMember && err == nil
 }
 
 func (c *messageCall) proposeMessage() {
@@ -135,6 +145,7 @@ func (c *messageCall) searchForCopy() {
 }
 
 func (c *messageCall) scanSnapshot(read func(*group.View) error) error {
+	growStack(0)
 	return c.scanWorkers.runTaskBefore(c.deadline, func() error { return c.readSnapshot(read) })
 }
 

@@ -105,7 +105,7 @@ func (r *replica) applyEntries(batch *applyBatch) {
 func (r *replica) executeBatch(batch *applyBatch) error {
 	a := &r.applier
 	for _, entry := range batch.entries {
-		a.state.Applied = EntryID{entry.GetTerm(), entry.GetIndex()}
+		a.store.appliedIndex, a.state.Applied = entry.GetIndex()-1, EntryID{entry.GetTerm(), entry.GetIndex()}
 		if entry.GetType() == raftpb.EntryNormal {
 			if err := r.executeCommands(entry.Data); err != nil {
 				return err
@@ -176,7 +176,7 @@ func (r *replica) View(read func(shard.Reader) error) error {
 	if r.applier.unavailable != nil {
 		return r.applier.unavailable
 	}
-	reader := &pebbleReader{source: r.host.storage.db, id: r.id}
+	reader := &pebbleReader{source: r.host.storage.db, id: r.id, appliedIndex: r.applier.state.Applied.Index}
 	err := read(reader)
 	r.host.failOnDamage(reader.err)
 	return cmp.Or(reader.err, err)
@@ -191,15 +191,16 @@ func (r *replica) ViewSnapshot(read func(shard.Reader) error) error {
 func (r *replica) readSnapshot(read func(*pebbleReader) error) error {
 	var snapshot *pebble.Snapshot
 	var restoreCount int
-	if err := r.View(func(shard.Reader) error {
+	reader := &pebbleReader{id: r.id}
+	if err := r.View(func(current shard.Reader) error {
 		r.host.goroutines.Add(1) // keeps Pebble open
 		snapshot, restoreCount = r.host.storage.db.NewSnapshot(), r.applier.restoreCount
+		reader.source, reader.appliedIndex = snapshot, current.GetAppliedIndex()
 		return nil
 	}); err != nil {
 		return err
 	}
 	defer r.host.goroutines.Done()
-	reader := &pebbleReader{source: snapshot, id: r.id}
 	err := read(reader)
 	reader.recordError(snapshot.Close())
 	r.host.failOnDamage(reader.err)

@@ -82,11 +82,14 @@ func readAppliedState(source pebble.Reader, id shard.ID) (appliedState, error) {
 
 // pebbleReader implements Reader for one goroutine. It keeps the first error.
 type pebbleReader struct {
-	source    pebble.Reader
-	id        shard.ID
-	keyBuffer []byte
-	err       error
+	source       pebble.Reader
+	id           shard.ID
+	appliedIndex uint64
+	keyBuffer    []byte
+	err          error
 }
+
+func (r *pebbleReader) GetAppliedIndex() uint64 { return r.appliedIndex }
 
 func (r *pebbleReader) recordError(err error) {
 	if r.err == nil && err != nil {

@@ -1,0 +1,120 @@
+package group_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"korvel.example/korvel/internal/group"
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/group/grouptest"
+	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// screenMessage returns what a leader would propose for command, or command if it would refuse that.
+func screenMessage(leader *group.Machine, store shard.Reader, id group.ID, user string, command []byte) (screened []byte) {
+	_ = group.ReadSnapshot(store, func(view *group.View) error {
+		if screened = leader.ScreenInCache(slices.Clone(command), func() bool { return view.HasLeaf(id, user) }); screened == nil {
+			screening, _ := view.ScreenMessage(slices.Clone(command))
+			screened = screening.Command
+		}
+		return nil
+	})
+	if screened == nil {
+		return command
+	}
+	return screened
+}
+
+// The first replica gets no hints. The others get them after a random delay, and evict or restart meanwhile.
+func TestOutdatedHintsNeverAffectAResult(t *testing.T) {
+	const groupCount, userCount = 24, 3
+	random, authority := rand.New(rand.NewPCG(3, 4)), grouptest.NewAuthority()
+	admitter, owner := group.NewAdmitter(authority.IssuerKeys, authority.SenderKey), authority.NewMember("owner")
+	var machines []*group.Machine
+	var stores []*shard.MemoryStore
+	for _, cacheBytes := range []int{1 << 20, 1 << 20, 1 << 20, 0, 2000, 5000, 9000} {
+		machines, stores = append(machines, newMachine(cacheBytes)), append(stores, shard.NewMemoryStore())
+	}
+	applyEverywhere := func(plain, hinted []byte) {
+		expected := machines[0].Apply(stores[0], plain).(*group.Result)
+		for index := 1; index < len(machines); index++ {
+			result := machines[index].Apply(stores[index], hinted).(*group.Result)
+			if result.Sequence != expected.Sequence || fmt.Sprint(result.Err) != fmt.Sprint(expected.Err) {
+				t.Fatalf("replica %d: sequence %d and error %v, expected %d and %v", index, result.Sequence, result.Err, expected.Sequence, expected.Err)
+			}
+		}
+	}
+	for index := range byte(groupCount) {
+		id := group.ID{index}
+		creation := encodeAdmission(id, grouptest.Must(admitter.AdmitCreation(id, owner.User, owner.BuildCreation(id), 0)))
+		applyEverywhere(creation, creation)
+	}
+	var delayed [][2][]byte
+	var epochs [groupCount]uint64
+	for step := range 20_000 {
+		id, user := group.ID{byte(random.IntN(1 + random.IntN(groupCount)))}, fmt.Sprint("user", random.IntN(userCount))
+		command := &grouppb.Command{GroupId: id[:]}
+		var head uint64
+		var isMember bool
+		_ = group.ReadSnapshot(stores[0], func(view *group.View) error {
+			head, isMember = view.GetPosition(id).Head, view.HasLeaf(id, user)
+			return nil
+		})
+		switch choice := random.IntN(100); {
+		case choice < 3:
+			machines[1].ResetCaches()
+			machines[2] = newMachine(1 << 20)
+		case choice < 13:
+			command.Body = &grouppb.Command_Commit{Commit: &grouppb.Commit{
+				Record:  &korvelv1.Record{Kind: korvelv1.Record_COMMIT, Epoch: epochs[id[0]], User: owner.User},
+				Next:    &grouppb.Epoch{AttemptHash: fmt.Append(nil, step)},
+				Changes: []*grouppb.MemberChange{{User: user, State: korvelv1.Membership_MEMBER, JoinKind: korvelv1.GetJoinResponse_WELCOME}},
+			}}
+			epochs[id[0]]++
+		case choice < 20 && isMember: // Without proposals, this removal appends no record.
+			command.Body = &grouppb.Command_Expel{Expel: &grouppb.Expel{Epoch: epochs[id[0]], Users: []string{user}}}
+		case random.IntN(12) < len(delayed):
+			index := random.IntN(len(delayed))
+			applyEverywhere(delayed[index][0], delayed[index][1])
+			delayed = slices.Delete(delayed, index, index+1)
+		default:
+			plain := encodeMessageInEpoch(id, epochs[id[0]], user, step, 0, head)
+			leader := random.IntN(len(machines))
+			delayed = append(delayed, [2][]byte{plain, screenMessage(machines[leader], stores[leader], id, user, plain)})
+		}
+		if command.Body != nil {
+			encoded := grouptest.Must(group.EncodeCommand(command))
+			applyEverywhere(encoded, encoded)
+		}
+	}
+	for index, store := range stores {
+		if !maps.Equal(copyRows(store), copyRows(stores[0])) {
+			t.Errorf("the store of replica %d differs", index)
+		}
+	}
+}
+
+// writeOnlyStore fails a test that reads a row.
+type writeOnlyStore struct {
+	shard.Store
+	t *testing.T
+}
+
+func (s writeOnlyStore) Get(key []byte) ([]byte, bool) {
+	s.t.Errorf("Apply read key %x", key)
+	return s.Store.Get(key)
+}
+
+func TestHintedMessageOfAnUncachedGroupReadsNoRow(t *testing.T) {
+	g, follower, otherID := newTestGroup(3), newMachine(1<<20), group.ID{0xff}
+	admitter, owner := group.NewAdmitter(g.authority.IssuerKeys, g.authority.SenderKey), g.authority.NewMember("owner")
+	follower.Apply(g.store, encodeAdmission(otherID, grouptest.Must(admitter.AdmitCreation(otherID, owner.User, owner.BuildCreation(otherID), 0))))
+	command := screenMessage(newMachine(0), g.store, g.id, "user1", encodeMessageInEpoch(g.id, 1, "user1", 0, 0, 2))
+	if result := follower.Apply(writeOnlyStore{g.store, t}, command).(*group.Result); result.Sequence != 3 {
+		t.Errorf("sequence %d and error %v, expected sequence 3", result.Sequence, result.Err)
+	}
+}
