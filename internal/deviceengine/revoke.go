@@ -34,6 +34,7 @@ func (d *Device) Revoke(ctx context.Context, id ID) (*korvelv1.RevocationStatus,
 	}
 	d.refresher.handleEvent(refresh.ReportStarted{})
 	defer d.refresher.handleEvent(refresh.ReportEnded{})
+	d.prefetchHeads()
 	err := d.useSignIn(ctx, korvelv1.SignIn_REVOKE, id, func(signIn *korvelv1.SignIn) error {
 		return d.account.submitRevocation(ctx, &korvelv1.RevokeRequest{SignIn: signIn, DeviceKey: id[:]})
 	})
@@ -72,6 +73,10 @@ func (a *account) submitRevocation(ctx context.Context, request *korvelv1.Revoke
 			request.InnerCommit = nil
 		}
 	}
+	c, err := a.device.getConnection()
+	if err != nil {
+		return err
+	}
 	request.Sync = a.buildSyncRequest()
 	response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: request}})
 	if err != nil {
@@ -79,6 +84,8 @@ func (a *account) submitRevocation(ctx context.Context, request *korvelv1.Revoke
 	}
 	if isComplete, err := a.applySyncResponse(response); err != nil || !isComplete {
 		a.requestSync()
+	} else {
+		c.markAccountKnown()
 	}
 	return nil
 }

@@ -43,6 +43,18 @@ func (d *Device) resumeGroups(c *connection) {
 	}
 }
 
+// prefetchHeads lets a refresh start one round trip earlier on a connection that is not yet open: the
+// request follows the authentication without waiting for its response, unlike that of resumeGroups.
+func (d *Device) prefetchHeads() {
+	if c := d.connection.Load(); c != nil && !isClosed(c.timeKnown) {
+		c.spawn(func() {
+			if _, _, err := d.compareHeads(transport.WithPriority(c.ctx), false); err == nil {
+				c.markHeadsKnown()
+			}
+		})
+	}
+}
+
 // suspendFetches stops the groups' background fetches until resume is called. Each would cost a leader a
 // read, for records that the node is about to push.
 func (d *Device) suspendFetches() (resume func()) {
@@ -99,6 +111,7 @@ func (d *Device) compareHeads(ctx context.Context, isLinearizable bool) (confirm
 		_, isChanged := slices.BinarySearch(response.ChangedBuckets, summary.FindBucket(g.id))
 		if head, isListed := heads[string(g.id[:])]; !isChanged || isListed && head >= sequences[index] {
 			g.enqueue(head, nil, 0)
+			d.refresher.reportGroup(g, g.getView())
 			confirmed = append(confirmed, g)
 		} else {
 			unconfirmed = append(unconfirmed, g)

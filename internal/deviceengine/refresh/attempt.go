@@ -10,6 +10,7 @@ import (
 // leaf is the user's leaf in one group.
 type leaf struct {
 	Group
+	hasWaitingSender bool
 	refresh
 }
 
@@ -17,7 +18,8 @@ type leaf struct {
 type refresh struct {
 	targetCount uint64
 	holdsSlot   [windowCount]bool
-	isUrgent    bool
+	// hadConflict means that the user may hold a reservation, for which other members wait.
+	hadConflict bool
 	// needsOwnCommit rules out a further delegation.
 	needsOwnCommit bool
 	failureCount   int
@@ -60,7 +62,7 @@ func (e RequestSent) applyTo(s *Scheduler) {
 		s.dequeueRequest(l)
 		s.releaseSlots(l, windowUnsent)
 		if l.isDelegated {
-			s.requestTimer(s.now.Add(s.costs.getDelegationTimeout(&l.Group)))
+			s.requestTimer(s.now.Add(s.costs.getDelegationTimeout(l)))
 		}
 	}
 }
@@ -90,7 +92,7 @@ func (e AttemptEnded) applyTo(s *Scheduler) {
 	l.outcome, l.conflict = e.Outcome, e.Conflict
 	continuesDelegation := e.Outcome == OutcomeConflict && l.isDelegated
 	l.needsOwnCommit = l.needsOwnCommit || e.Outcome != OutcomeChanged && !continuesDelegation
-	l.isUrgent = l.isUrgent || e.Conflict != nil
+	l.hadConflict = l.hadConflict || e.Conflict != nil
 	if e.Outcome == OutcomeError {
 		l.failureCount++
 	}
@@ -108,7 +110,15 @@ func (s *Scheduler) finishRefresh(l *leaf) {
 	}
 	// A sibling may have shared a later revocation meanwhile.
 	s.isQueueOutdated = s.isQueueOutdated || l.isStale(s.share.RevocationCount)
-	l.conflict = nil
+	l.conflict, l.hasWaitingSender = nil, false
+}
+
+// isOverdue reports whether an own commit should replace the delegation of l. A device that is behind, or
+// has lost an epoch, would need a download and an epoch of its own, so it waits for the service's timeouts.
+func (s *Scheduler) isOverdue(l *leaf) bool {
+	isWaiting := l.isDelegated && !l.sendTime.IsZero() && !l.needsOwnCommit && !s.Config.AlwaysDelegate
+	canCommit := l.conflict == nil && l.ReceivedSequence >= l.HeadSequence
+	return isWaiting && canCommit && s.hasExpired(l.sendTime.Add(s.costs.getDelegationTimeout(l)))
 }
 
 // expireAttempts frees the slots of slow attempts. If the device has nothing else to send, it also
@@ -121,8 +131,7 @@ func (s *Scheduler) expireAttempts() {
 		if s.hasExpired(l.startTime.Add(slotTimeout)) {
 			s.releaseAllSlots(l)
 		}
-		isWaiting := l.isDelegated && !l.sendTime.IsZero() && !l.needsOwnCommit && !s.Config.AlwaysDelegate
-		if isWaiting && s.hasExpired(l.sendTime.Add(s.costs.getDelegationTimeout(&l.Group))) {
+		if s.isOverdue(l) {
 			overdue = append(overdue, l)
 		}
 	}

@@ -104,9 +104,13 @@ func (m *costModel) estimateByteRate() float64 {
 	return min(cpuRate, linkRate)
 }
 
-// getDelegationTimeout returns the wait after which an own commit in group is likely to be faster.
-func (m *costModel) getDelegationTimeout(group *Group) time.Duration {
-	return 2*m.estimateDelegationTime() + committerTimePerMember*time.Duration(group.MemberCount)
+// getDelegationTimeout returns the wait after which an own commit for l is likely to be faster.
+func (m *costModel) getDelegationTimeout(l *leaf) time.Duration {
+	timeout := m.estimateDelegationTime()
+	if !l.hasWaitingSender {
+		timeout *= 2
+	}
+	return timeout + committerTimePerMember*time.Duration(l.MemberCount)
 }
 
 // expectsCommitter is false if most delegations have failed in groups of this size, or in all larger ones.

@@ -12,13 +12,14 @@ const (
 
 // planAttempt chooses the cheapest method, whose cost does not depend on the backlog.
 func (s *Scheduler) planAttempt(l *leaf) StartAttempt {
-	attempt := StartAttempt{ID: l.ID, RevocationCount: l.targetCount, IsUrgent: l.isUrgent, Conflict: l.conflict}
+	attempt := StartAttempt{ID: l.ID, RevocationCount: l.targetCount, Conflict: l.conflict}
+	attempt.IsUrgent = l.hasWaitingSender || l.hadConflict
 	if l.outcome == OutcomeError {
 		attempt.FailureCount = l.failureCount
 	}
 	maxCiphertexts := 0
 	if l.allowsDelegation() {
-		maxCiphertexts = s.costs.computeMaxCiphertexts(&l.Group, l.isUrgent)
+		maxCiphertexts = s.costs.computeMaxCiphertexts(&l.Group, attempt.IsUrgent)
 	}
 	switch {
 	case l.failureCount >= maxCommitFailures || l.State == StateLost || l.outcome == OutcomeLargeBacklog:

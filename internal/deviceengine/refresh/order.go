@@ -63,11 +63,11 @@ func (s *Scheduler) enqueueLeaves(leaves []*leaf) {
 	s.queue = append(s.queue, slices.Concat(stripes...)...)
 }
 
-// sortLeaves puts the slowest refreshes first: groups that are not joined, the busiest, and then the
-// others by descending size. Siblings agree on size classes and IDs even if one of them is behind.
+// sortLeaves puts groups with a waiting sender and those that are not joined first, then the busiest, and
+// then the others by descending size. Siblings agree on size classes and IDs even if one is behind.
 func sortLeaves(leaves []*leaf) {
 	getActivity := func(l *leaf) uint64 {
-		if l.State == StateInvited {
+		if l.hasWaitingSender || l.State == StateInvited {
 			return math.MaxUint64
 		}
 		return l.Epoch
@@ -75,7 +75,11 @@ func sortLeaves(leaves []*leaf) {
 	slices.SortFunc(leaves, func(a, b *leaf) int {
 		return cmp.Or(cmp.Compare(getActivity(b), getActivity(a)), compareSizes(a, b))
 	})
-	slices.SortFunc(leaves[min(busiestGroupCount, len(leaves)):], compareSizes)
+	start := min(busiestGroupCount, len(leaves))
+	for start < len(leaves) && getActivity(leaves[start]) == math.MaxUint64 {
+		start++
+	}
+	slices.SortFunc(leaves[start:], compareSizes)
 }
 
 func compareSizes(a, b *leaf) int {

@@ -181,13 +181,21 @@ func (e AccountChanged) applyTo(s *Scheduler) {
 	for _, group := range e.Groups {
 		s.updateLeaf(group)
 	}
-	// The service repeats an urgent group while the wait lasts, so none is remembered.
-	count := max(s.ownCount, s.share.RevocationCount)
 	for _, id := range e.UrgentGroups {
-		if l := s.leaves[id]; l != nil && s.isResumed && s.running[id] == nil && l.isStale(count) {
-			l.refresh = refresh{targetCount: count, isUrgent: true}
-			s.startAttempt(l)
+		if l := s.leaves[id]; l != nil {
+			s.expediteLeaf(l)
 		}
+	}
+}
+
+// expediteLeaf starts the refresh of l outside the windows, or else makes it the first in the order.
+func (s *Scheduler) expediteLeaf(l *leaf) {
+	l.hasWaitingSender = true
+	if count := max(s.ownCount, s.share.RevocationCount); s.running[l.ID] != nil {
+		s.requestTimer(s.now)
+	} else if s.isResumed && l.isStale(count) {
+		l.refresh = refresh{targetCount: count}
+		s.startAttempt(l)
 	}
 }
 
