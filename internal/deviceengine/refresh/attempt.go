@@ -20,6 +20,8 @@ type refresh struct {
 	holdsSlot   [windowCount]bool
 	// hadConflict means that the user may hold a reservation, for which other members wait.
 	hadConflict bool
+	// usesIdleTime marks a refresh that started because the device had nothing else to do.
+	usesIdleTime bool
 	// needsOwnCommit rules out a further delegation.
 	needsOwnCommit bool
 	failureCount   int
@@ -54,6 +56,10 @@ func (e RequestPrepared) applyTo(s *Scheduler) {
 		s.dequeueRequest(l)
 		l.queuedBytes, l.isDelegated, l.sendTime = e.ByteCount, e.IsDelegated, time.Time{}
 		s.costs.recordPrepared(e, s.now)
+		if !e.IsDelegated && l.holdsSlot[windowDelegation] {
+			s.releaseSlots(l, windowDelegation)
+			s.acquireSlot(l, windowUpload)
+		}
 	}
 }
 
@@ -84,6 +90,8 @@ func (e AttemptEnded) applyTo(s *Scheduler) {
 	isRefreshed := !l.isStale(l.targetCount)
 	if l.isDelegated && (isRefreshed || e.Outcome == OutcomeNoCommitter) {
 		s.costs.recordDelegation(&l.Group, isRefreshed, s.now.Sub(l.sendTime))
+	} else if isRefreshed && !l.sendTime.IsZero() {
+		s.costs.recordCommitTime(s.now.Sub(l.sendTime))
 	}
 	if l.targetCount = max(l.targetCount, s.ownCount); !l.isStale(l.targetCount) {
 		s.finishRefresh(l)
@@ -137,13 +145,13 @@ func (s *Scheduler) expireAttempts() {
 	}
 	slices.SortFunc(overdue, compareSizes)
 	for _, l := range slices.Backward(overdue) {
-		if s.windows.isFull(windowUnsent) {
+		if s.isFull(windowUnsent) {
 			s.requestTimer(s.now)
 			return
 		}
-		l.needsOwnCommit, l.holdsSlot[windowUnsent] = true, true
-		s.windows[windowUnsent]++
-		s.costs.recordDelegationTime(s.now.Sub(l.sendTime))
+		l.needsOwnCommit = true
+		s.acquireSlot(l, windowUnsent)
+		s.costs.recordDelegationTime(&l.Group, s.now.Sub(l.sendTime))
 		s.actions = append(s.actions, CancelAttempt{l.ID})
 	}
 }

@@ -18,6 +18,10 @@ const (
 	// assumedCommitterTime is what a delegation takes beyond the device's own round trip.
 	assumedCommitterTime = 100 * time.Millisecond
 
+	// The delegation window grows while committers take less than targetCommitterTime, which is below the
+	// time after which the service invites a second member.
+	minDelegationWindow, initialDelegationWindow, maxDelegationWindow = 64, 256, 1024
+	targetCommitterTime                                               = 200 * time.Millisecond
 	// committerTimePerMember is what a ciphertext costs a slow committer.
 	committerTimePerMember = 150 * time.Microsecond
 	// toleratedFailureCount is by how many failed delegations may outnumber the successful ones.
@@ -50,6 +54,10 @@ type costModel struct {
 	// delegationCount delegations took delegationTime in total.
 	delegationTime  time.Duration
 	delegationCount int
+	// windowChange is relative to initialDelegationWindow.
+	windowChange int
+	// queueDelay is a moving average of the time by which the replies to own commits exceed roundTrip.
+	queueDelay time.Duration
 }
 
 // recordGroups keeps the sizes of the largest set of leaves that were stale at once.
@@ -81,14 +89,27 @@ func (m *costModel) recordSent(byteCount int, now time.Time) {
 func (m *costModel) recordDelegation(group *Group, isCommitted bool, elapsed time.Duration) {
 	if class := &m.classes[group.getSizeClass()]; isCommitted {
 		class.failureBalance--
-		m.recordDelegationTime(elapsed)
+		m.recordDelegationTime(group, elapsed)
 	} else {
 		class.failureBalance++
 	}
 }
 
-func (m *costModel) recordDelegationTime(elapsed time.Duration) {
+func (m *costModel) recordDelegationTime(group *Group, elapsed time.Duration) {
 	m.delegationTime, m.delegationCount = m.delegationTime+elapsed, m.delegationCount+1
+	committerTime := elapsed - m.roundTrip - m.queueDelay - committerTimePerMember*time.Duration(group.MemberCount)
+	if size := m.getDelegationWindow(); committerTime < targetCommitterTime && size < maxDelegationWindow {
+		m.windowChange++
+	} else if committerTime >= targetCommitterTime && size > minDelegationWindow {
+		m.windowChange--
+	}
+}
+
+func (m *costModel) getDelegationWindow() int { return initialDelegationWindow + m.windowChange }
+
+func (m *costModel) recordCommitTime(elapsed time.Duration) {
+	const smoothingDivisor = 16
+	m.queueDelay += (max(elapsed-m.roundTrip, 0) - m.queueDelay) / smoothingDivisor
 }
 
 // estimateDelegationTime returns the mean time from sending a proposal to hearing of its commit.
@@ -125,16 +146,16 @@ func (m *costModel) expectsCommitter(group *Group) bool {
 // computeMaxCiphertexts returns StartAttempt.MaxCiphertexts for group. An own commit costs the service
 // and the other members less than a delegation, so the limit is the highest with which the device's
 // commits take no longer than delegating every group would.
-func (m *costModel) computeMaxCiphertexts(group *Group, isUrgent bool) int {
+func (m *costModel) computeMaxCiphertexts(group *Group, skipsQueue bool) int {
 	if !m.expectsCommitter(group) {
 		return 0
 	}
 	delegationTime := m.estimateDelegationTime()
 	availableTime, groupCount, classes := delegationTime-m.roundTrip, m.groupCount, m.classes[:]
-	if isUrgent { // It does not queue behind the others.
+	if skipsQueue {
 		groupCount, classes = 1, []sizeClass{{groupCount: 1, memberCount: group.MemberCount}}
 	}
-	availableTime += delegationTime * time.Duration(groupCount) / time.Duration(windowSizes[windowUpload])
+	availableTime += delegationTime * time.Duration(groupCount) / maxDelegationWindow
 	// No tree is known before it is loaded, so each counts as blank: one ciphertext for each member.
 	budget := (int(availableTime.Seconds()*m.estimateByteRate()) - groupCount*baseCommitBytes) / ciphertextBytes
 	for _, class := range classes {

@@ -19,7 +19,7 @@ func (s *Scheduler) planAttempt(l *leaf) StartAttempt {
 	}
 	maxCiphertexts := 0
 	if l.allowsDelegation() {
-		maxCiphertexts = s.costs.computeMaxCiphertexts(&l.Group, attempt.IsUrgent)
+		maxCiphertexts = s.costs.computeMaxCiphertexts(&l.Group, attempt.IsUrgent || l.usesIdleTime)
 	}
 	switch {
 	case l.failureCount >= maxCommitFailures || l.State == StateLost || l.outcome == OutcomeLargeBacklog:

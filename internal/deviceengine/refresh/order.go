@@ -36,7 +36,7 @@ func (s *Scheduler) buildQueue() {
 			trusted = append(trusted, l)
 		}
 	}
-	s.queue, s.isQueueOutdated = nil, false
+	s.queue, s.postponed, s.isQueueOutdated = nil, nil, false
 	s.costs.recordGroups(s.leaves)
 	s.enqueueLeaves(trusted)
 	s.enqueueLeaves(suspect)

@@ -42,6 +42,8 @@ type Scheduler struct {
 	leaves          map[GroupID]*leaf
 	queue           []*leaf
 	isQueueOutdated bool
+	// postponed holds the leaves that have left queue and wait for windowDelegation.
+	postponed []*leaf
 	// running holds the leaves that have an attempt, stale or not.
 	running map[GroupID]*leaf
 	windows windows
@@ -70,7 +72,7 @@ func (s *Scheduler) HandleEvent(event Event, now time.Time) []Action {
 		s.startQueuedLeaves()
 	}
 	if len(s.leaves)+len(s.running) == 0 {
-		s.leaves, s.running, s.queue, s.isQueueOutdated = nil, nil, nil, false
+		s.leaves, s.running, s.queue, s.postponed, s.isQueueOutdated = nil, nil, nil, nil, false
 	}
 	actions := s.actions
 	s.actions = nil
@@ -87,7 +89,9 @@ func (s *Scheduler) GetYieldDeadline() time.Time {
 }
 
 // CountRemainingAttempts returns about how many generations the running and queued refreshes need.
-func (s *Scheduler) CountRemainingAttempts() int { return len(s.running) + len(s.queue) }
+func (s *Scheduler) CountRemainingAttempts() int {
+	return len(s.running) + len(s.queue) + len(s.postponed)
+}
 
 // IsResponsible reports whether this device refreshes every group for the latest revocation.
 func (s *Scheduler) IsResponsible() bool { return s.ownCount >= s.revocationCount }
