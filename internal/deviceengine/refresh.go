@@ -15,7 +15,8 @@ import (
 type refresher struct {
 	device *Device
 	// idle is broadcast when deferred work need no longer yield.
-	idle signal
+	idle        signal
+	catchUpTask task
 
 	// mutex guards the remaining fields. It follows account.mutex and precedes group.mutex.
 	mutex     sync.Mutex
@@ -52,6 +53,7 @@ func (r *refresher) handleEventLocked(event refresh.Event) {
 		switch action := action.(type) {
 		case refresh.StartAttempt:
 			r.startAttempt(action)
+			d.scheduleTask(&r.catchUpTask, d.catchUpAfterRefresh)
 		case refresh.CancelAttempt:
 			d.findGroup(action.ID).cancelRefresh(errDelegationOverdue)
 		case refresh.SetTimer:

@@ -35,12 +35,24 @@ func (d *Device) resumeGroups(c *connection) {
 	})
 	d.subscribe(c.ctx, unconfirmed)
 	c.markHeadsKnown()
-	// After a failure the groups fetch their records.
-	for groups := d.listIncompleteGroups(); len(groups) > 0; {
-		if d.runDeferred(c.ctx, maxMissedRecordBytes/2, func(ctx context.Context) error { return d.requestMissedRecords(ctx, &groups) }) != nil {
-			return
-		}
+	d.downloadMissedRecords(c.ctx)
+}
+
+// downloadMissedRecords has the records pushed that any group lacks. After a failure the groups fetch them.
+func (d *Device) downloadMissedRecords(ctx context.Context) {
+	groups := d.listIncompleteGroups()
+	requestBatch := func(ctx context.Context) error { return d.requestMissedRecords(ctx, &groups) }
+	for len(groups) > 0 && d.runDeferred(ctx, maxMissedRecordBytes/2, requestBatch) == nil {
 	}
+}
+
+// catchUpAfterRefresh downloads the commits that others make for this user, which are only announced
+// during a revocation. Each group would otherwise hold a goroutine until then, and send a fetch.
+func (d *Device) catchUpAfterRefresh(ctx context.Context) error {
+	defer d.suspendFetches()()
+	err := d.refresher.waitUntilIdle(ctx)
+	d.downloadMissedRecords(ctx)
+	return err
 }
 
 // prefetchHeads lets a refresh start one round trip earlier on a connection that is not yet open: the

@@ -23,7 +23,7 @@ var (
 
 const (
 	// maxQueuedBytes is the size at which a batch is written at once and background downloads pause.
-	maxQueuedBytes = 16 << 20
+	maxQueuedBytes = 4 << 20
 	// A batch that nobody waits for collects changes for writeDelayFactor times the duration of the
 	// previous write, which bounds the device's share of the disk's time.
 	writeDelayFactor = 10
