@@ -61,8 +61,6 @@ type attemptResult struct {
 	accepted Position
 	conflict *korvelv1.Conflict
 	proposal *ownProposal
-	// needsOwnCommit reports that a delegation has failed.
-	needsOwnCommit bool
 }
 
 // submission is a handshake message that is ready to be sent.
