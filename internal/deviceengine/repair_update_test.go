@@ -3,6 +3,7 @@ package deviceengine_test
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/mls"
@@ -47,4 +48,31 @@ func TestRepairReplacesALeafThatTheMalformedCommitUpdated(t *testing.T) {
 		g.waitForEpochCount(repairEpochCount, repairer)
 	}()
 	g.requireEpochCount(repairEpochCount, repairer, phone)
+}
+
+// The phone's leaf is unchanged, but it could not replay to the commit that covers its proposal.
+func TestSiblingBehindAMalformedCommitReadsTheMessagesAfterItsRefresh(t *testing.T) {
+	h := newHarness(t)
+	g := createLockedGroup(h, 2)
+	colleague, laptop := g.members[0], g.members[1]
+	var resyncCount atomic.Int64
+	phone := h.linkDevice(laptop, countRefreshAttempts(&resyncCount, true), func(config *deviceengine.Config) {
+		config.Hooks.DelegateRefreshes, config.TakeoverTimeout = true, time.Nanosecond
+	})
+	reporter := h.linkDevice(laptop, func(config *deviceengine.Config) { config.Hooks.DisableRefresh = true })
+	phone.Disconnect()
+	laptop.Disconnect()
+	g.acquireRepairLease()
+	g.submitMalformedCommit()
+	h.requireSuccess(reporter.Revoke(h.ctx, laptop.ID())) // No KeyPackage remains with which to replace the leaf.
+	reporter.Disconnect()
+	h.requireNoError(colleague.ResyncGroup(h.ctx, g.group))
+
+	phone.Connect()
+	h.requireSuccess(phone.WatchRevocation(h.ctx, laptop.ID(), nil))
+	if resyncCount.Load() == 0 {
+		t.Error("the refresh was delegated, expected a resync")
+	}
+	h.requireSuccess(colleague.Send(h.ctx, g.group, nil))
+	h.receiveEvent(phone, deviceengine.EventMessage)
 }

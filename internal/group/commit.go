@@ -113,6 +113,8 @@ func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChan
 		t.result.AddedUsers = append(t.result.AddedUsers, change.User)
 		group.addSender([]byte(change.User))
 		evictionSequence = openSpan(member, group)
+	case isMember && change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED:
+		group.LastRejoinSequence = group.head
 	case wasMember && !isMember:
 		group.MemberCount--
 		span := member.Spans[len(member.Spans)-1]

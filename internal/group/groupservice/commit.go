@@ -29,8 +29,8 @@ type handshakeCall struct {
 	member          *grouppb.Member
 	removals        []*grouppb.Removal
 	appliedSequence uint64
-	// lastRemovalSequence is that of the group's row.
-	lastRemovalSequence uint64
+	// These are from the group's row.
+	lastRemovalSequence, lastRejoinSequence uint64
 
 	// ordinaryTurn is set once the request has waited in the ordinary class.
 	ordinaryTurn *group.Turn
@@ -50,7 +50,7 @@ func (c *handshakeCall) readRows() error {
 	err := c.readSnapshot(func(view *group.View) error {
 		row := view.GetGroup(c.id)
 		c.epoch, c.memberCount, c.hasStaleLeaves = row.GetEpoch(), int(row.GetMemberCount()), row.GetStaleLeafCount() > 0
-		c.lastRemovalSequence = row.GetLastRemovalSequence()
+		c.lastRemovalSequence, c.lastRejoinSequence = row.GetLastRemovalSequence(), row.GetLastRejoinSequence()
 		c.isSenderStale = view.HasStaleLeaf(c.id, row, c.caller.User)
 		if c.member = view.GetMember(c.id, c.caller.User); c.epoch == c.handshake.Epoch {
 			c.removals = view.ListRemovals(c.id, row)

@@ -76,7 +76,8 @@ func (c *handshakeCall) buildConflict(turn group.Turn) (conflict *korvelv1.Confl
 	// A delegating sender with the turn for its own proposal's epoch must commit, and needs the records.
 	canSignAhead := c.delegates && c.handshake.Epoch < turnEpoch && c.member.State == korvelv1.Membership_MEMBER
 	err = c.coordinator.runUnlocked(func() (err error) {
-		if canSignAhead {
+		// A member who had to rejoin is the only sign of a malformed commit, at which the replay would end.
+		if canSignAhead && c.lastRejoinSequence <= c.afterSequence {
 			if conflict, err = c.readSigningContext(); conflict != nil || err != nil {
 				return err
 			}
