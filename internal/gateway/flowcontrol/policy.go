@@ -68,7 +68,7 @@ var policies = [kindCount]policy{
 	Authentication: {traffic.Revocation, authenticationPool, 4, 8, 30 * second, 0, 0, false},
 	Subscription:   {traffic.Interactive, subscriptionPool, 1, 8, 30 * second, 0, 0, false},
 	LongPoll:       {traffic.Interactive, longPollPool, 4, 8, 30 * second, 0, 0, false},
-	Message:        {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 150 * millisecond, 64, true},
+	Message:        {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 150 * millisecond, 32, true},
 	Read:           {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 150 * millisecond, 16, false},
 	Write:          {traffic.Interactive, ordinaryPool, 1, 8, 30 * second, 300 * millisecond, 16, false},
 	// A commit that has waited for long has probably lost its epoch.
