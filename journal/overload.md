@@ -123,3 +123,71 @@ session, which kept the connection slow.
 The next set-up on those machines finished in 250 s, but the simulator and the group service had changed too, so this
 change's own gain there is unknown. A local comparison over 4 Mbit/s links showed no difference (522 against 530
 messages/s), probably because socket buffers absorbed the backlog before the gateway saw it.
+
+# Classes, and one control law
+
+The windows above bounded requests, not bytes. On full links the cluster collapsed ([full-links.md](full-links.md)):
+`workloads/zone-loss-small.toml` fell to no messages at all. Unless stated otherwise, a figure below is one run of that workload
+on a host with a load average of 70 to 230, so only large differences mean anything.
+
+## Steps
+
+| Build | Of 600 messages a second | Slowest lockout; done |
+|---|---|---|
+| A socket for each class and a limit on bytes between nodes, with the previous push path | 394, and falling | 10.9; 12.4 s |
+| Pushes also wait for the link | 441 | 4.0; 5.0 s |
+| The link's window follows a quantile of its probes, and a call waits for a leader that answers | 447, with no repeated send | 2.8; 3.6 s |
+| Clients and leaderships return sooner | 508 | 4.8; 5.3 s |
+| The newest message first; a silent node is skipped after 0.4 s | 528 | 1.5; 2.2 s |
+| Looser targets (below) | 579 | 2.8; 3.2 s |
+
+The first and last runs lasted 100 s and the others 60 or 70 s, so their means cover different parts of the recovery. Four nodes cannot carry
+the load, and after the zone's return the links stay about 98% used until the backlog is served, about 70 s later. 382 calls of the last
+run waited over 60 s. That misses the goal of 5 s.
+
+## What failed
+
+- **Round-trip delay** was rejected by reasoning: it includes the peer's queue, so a saturated peer would throttle an idle node. One-way delay needs no common clock if
+  its base is kept between the transit time and that time minus the round trip's excess.
+- **The minimum delay of an interval.** One probe that overtook a burst doubled the window, which stayed at 200 KB on a link of 0.9 MB/s. A quantile gave 16 to 30 KB.
+- **Learning any delay that remains at the minimum window.** A window reached 7 MB on a link of 3.9 MB/s. We infer that the base had risen to the whole queue. It now rises slowly beyond 15 ms.
+- **Failing a call after 5 s.** 300 to 500 sends a second were repeated although their leader was answering others.
+- **Serving requests before pushes.** In the model the link then accepted messages at three times the rate at which it could deliver them, and delivered a third of its capacity.
+- **Serving the oldest message first.** After seconds in the queue, 15% of sends had lost their epoch, and their refusals carried 1.3 MB/s of records that the devices already had.
+- **A target of 25 ms for messages, with windows as small as 4.** It met every goal in the model, in which a message has a fixed cost. `overload.toml` revoked in at most 1.0 s. But on an idle machine the
+  closed loop fell from 244,000, 340,000 and 309,000 messages a second to 161,000, 167,000 and 178,000, in a build with other changes too. On nine machines, a steady 50 to 70 ms that the sends
+  did not cause held the windows at their minimum. The target is 150 ms again, with a minimum of 32. So under an overload of processors a revocation's request waits about 250 ms
+  in the model, which misses the goal of twice its idle time. That needs a measure of the processors' own queue, not of latency.
+
+## Each controller switched off
+
+The model is `closed_loop_test.go`, at three times the capacity. The cluster has links at a third of its traffic for 40 s. Those three runs used the 25 ms
+target and shared 32 saturated cores with nine others, so they separate only the first row from the rest.
+
+| Off | Model: part of capacity delivered; slowdown of a revocation | Cluster: slowest revocation, s | Deliveries a second | Kept |
+|---|---|---|---|---|
+| None | 0.97; 1.6 | 4.2, 8.2, 3.8 | 1,562, 1,793, 1,396 | |
+| The node's link | 0.99; 68 | 26.5, 24.1, 18.7 | 1,016, 1,370, 1,545 | Yes |
+| The pause behind late pushes | 0.33; 1.9 | 2.8, 8.2, 3.3 | 1,361, 1,234, 1,340 | Yes |
+| Request windows | 1.00; 351 against 5.7, with the processor as bottleneck | unfinished, 7.6, 4.0 | 1,218, 1,357, 1,272 | Yes |
+| The link to each peer | | 2.7, 7.4, 5.0 | 1,740, 1,798, 1,613 | Yes, with no gain shown. It is for a receiver's full link, which this workload lacks |
+| A connection's read queue | | 5.1, 7.6, 2.2 | 1,738, 1,780, 1,450 | Yes, as a bound on memory |
+
+Deleted without a measurement of their own, because something replaced them: the adaptive retry delay (the SDK's budget), the 3 s queue
+timeout (deadlines), the bound by completion rate and the count of slow groups (the common law), and the SDK's detector of push congestion ([slow-links.md](slow-links.md)).
+
+Server cores at 40,000 messages a second, `benchmarks/throughput` with 10,000 groups on an idle machine, three alternating runs:
+
+| Off | Cores | p50, ms | Kept |
+|---|---|---|---|
+| None | 4.08, 3.87, 3.74 | 10.3-10.7 | |
+| The pacing grid, so a batch forms only while a round is in flight | 8.01, 7.98, 7.81 | 3.9-4.5 | Yes |
+| Paced reads | 4.43, 5.05, 4.24 | 8.8-9.1 | Yes |
+| `rawsocket` | 4.09, 4.70, 3.97 | 10.4-10.9 | Yes |
+
+169307f took 3.86, 2.88 and 3.28 cores in the same runs.
+
+## Traces
+
+A trace context in each log entry and push would cost every record bytes. A record ends in an authentication tag, so a hash of its end
+gives the gateway that accepts it and those that push it the same trace ID and sampling decision.

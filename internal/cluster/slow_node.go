@@ -37,19 +37,22 @@ type loadSample struct {
 }
 
 func (s loadSample) compareWithPeers() (hasSpareCapacity, isOutlier bool) {
-	if len(s.peers) < 2 {
-		return false, false // a delay cannot be attributed to either side
-	}
 	var delays []time.Duration
 	var byteCounts []int64
 	for _, load := range s.peers {
-		delays, byteCounts = append(delays, load.QueueDelay), append(byteCounts, load.SentBytes)
+		// An idle gateway-only node cannot take a leadership.
+		if load.HasReplicas || !s.own.HasReplicas {
+			delays, byteCounts = append(delays, load.QueueDelay), append(byteCounts, load.SentBytes)
+		}
+	}
+	if len(delays) < 2 {
+		return false, false // a delay cannot be attributed to either side
 	}
 	slices.Sort(delays)
 	slices.Sort(byteCounts)
 	peerDelay, peerBytes := delays[len(delays)/2], byteCounts[len(byteCounts)/2]
-	// A full link that carries as much as the others is busy, not slow.
-	isBusy := s.isLinkFull && 2*s.own.SentBytes >= peerBytes
+	// A node that sends much more than the others, or about as much on a full link, is busy and not slow.
+	isBusy := 2*s.own.SentBytes > 3*peerBytes || s.isLinkFull && 2*s.own.SentBytes >= peerBytes
 	hasSpareCapacity = peerDelay < minOutlierDelay
 	return hasSpareCapacity, hasSpareCapacity && !isBusy && s.own.QueueDelay > max(minOutlierDelay, outlierFactor*peerDelay)
 }
@@ -107,6 +110,7 @@ type loadMeter struct {
 
 func (m *loadMeter) measureLoad(n *Node) (sample loadSample) {
 	const smoothingDivisor = 8
+	sample.own.HasReplicas, m.reported.HasReplicas = n.host != nil, n.host != nil
 	link := n.GetLink().GetStatistics()
 	sample.peers, sample.own.QueueDelay = n.transport.ExchangeLoad(m.reported)
 	linkDelay := max(link.WaitDurations[traffic.QueuePeer], link.WaitDurations[traffic.QueuePush]/pushWaitDivisor)

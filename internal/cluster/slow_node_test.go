@@ -11,6 +11,7 @@ import (
 func TestOnlyALastingOutlierShedsWork(t *testing.T) {
 	fast, busy := peer.Load{QueueDelay: time.Millisecond, SentBytes: 100}, peer.Load{QueueDelay: time.Second, SentBytes: 120}
 	slow := peer.Load{QueueDelay: time.Second, SentBytes: 10}
+	slowReplica := peer.Load{QueueDelay: time.Second, SentBytes: 10, HasReplicas: true}
 	idlePeers, busyPeers := []peer.Load{fast, fast, busy}, []peer.Load{fast, busy, busy}
 	var detector outlierDetector
 	for _, step := range []struct {
@@ -20,6 +21,7 @@ func TestOnlyALastingOutlierShedsWork(t *testing.T) {
 		peers      []peer.Load
 		expected   traffic.LoadState
 	}{
+		{"data node among idle gateways", 100, slowReplica, []peer.Load{fast, fast, fast, slowReplica, slowReplica}, traffic.LoadNormal},
 		{"busiest node", 100, busy, idlePeers, traffic.LoadNormal},
 		{"overloaded cluster", 100, slow, busyPeers, traffic.LoadNormal},
 		{"one peer", 100, slow, idlePeers[:1], traffic.LoadNormal},

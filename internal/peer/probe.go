@@ -2,6 +2,7 @@ package peer
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +19,7 @@ const (
 	// maxReferencePeers is the number of peers over which the probes of the node's own link are spread,
 	// so that one slow or silent peer does not look like a full link.
 	maxReferencePeers = 4
+	maxLoadAge        = 2 * time.Second
 )
 
 // Load is what a node reports of itself to its peers.
@@ -25,7 +27,8 @@ type Load struct {
 	// QueueDelay is the delay in its longest queue.
 	QueueDelay time.Duration
 	// SentBytes is what its link carries in an interval.
-	SentBytes int64
+	SentBytes   int64
+	HasReplicas bool
 }
 
 type probeReply struct {
@@ -46,6 +49,7 @@ type path struct {
 	mutex     sync.Mutex
 	estimator traffic.DelayEstimator
 	lastReply probeReply
+	replyTime time.Duration
 }
 
 func newPath(t *Transport, node NodeID) *path {
@@ -79,7 +83,7 @@ func (p *path) sendProbe(link *traffic.Link, probe traffic.Probe) {
 func (p *path) recordReply(probe traffic.Probe, reply probeReply) (delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lastReply = reply
+	p.lastReply, p.replyTime = reply, traffic.ReadClock()
 	return p.estimator.EstimateDelay(probe.SendTime, reply.Time, traffic.ReadClock())
 }
 
@@ -121,13 +125,22 @@ func (t *Transport) selectReferences(connections []*connection) {
 	t.references.Store(&references)
 }
 
-// ExchangeLoad reports load to the peers. It returns the loads of the reference peers, and the shortest
-// delay of the latest probes to them, which this node's own link and processors cause.
+// ExchangeLoad reports load to the peers. It returns the loads that they have recently reported, and the
+// shortest delay of the latest probes, which this node's own link and processors cause.
 func (t *Transport) ExchangeLoad(load Load) (peerLoads []Load, probeDelay time.Duration) {
 	t.load.Store(&load)
+	t.mutex.RLock()
+	paths := slices.Collect(maps.Values(t.paths))
+	t.mutex.RUnlock()
+	for _, p := range paths {
+		p.mutex.Lock()
+		if traffic.ReadClock()-p.replyTime < maxLoadAge {
+			peerLoads = append(peerLoads, p.lastReply.Load)
+		}
+		p.mutex.Unlock()
+	}
 	for index, p := range *t.references.Load() {
 		p.mutex.Lock()
-		peerLoads = append(peerLoads, p.lastReply.Load)
 		if delay := p.estimator.GetRoundTripDelay(); index == 0 || delay < probeDelay {
 			probeDelay = delay
 		}
