@@ -51,11 +51,11 @@ the removal. Devices repeat the removals that they have seen as a second line, f
 A member that applied a lost commit has deleted the secrets of the restored epoch. If each such member resynced when it returned,
 it would lose every message sent before then, and the service cannot tell which members those are. So one member replaces all leaves
 before the first message, and the others get a Welcome. Last-resort KeyPackages are in the ledger for that purpose. Idle groups
-are not rebuilt, which spreads the cost.
+are rebuilt over a week, which spreads the cost.
 
 ## Measurements
 
-Three nodes, with four shards, on one shared machine whose load average was about 50. Single runs unless noted.
+Three nodes, with four shards, on one shared machine whose load average was 50 or more. Single runs unless noted.
 
 | What | Result |
 |---|---|
@@ -65,6 +65,7 @@ Three nodes, with four shards, on one shared machine whose load average was abou
 | `resume` with 3,000 groups of two | 0.34 s |
 | From then until a lost revocation in those groups is done again, with the sibling's reconnection | 4.4 s |
 | `workloads/restore.toml` (741 devices, 4,228 memberships): from killing the nodes to serving, with 1 s of downtime | 1.7-2.0 s |
+| The same with 3,000 users (4,253 devices online, 60,243 memberships), before the last two fixes below | 7.8 and 5.9 s; the slowest send, across both restores, took 36 s |
 
 `resume` reads every membership, so its time should grow with their number. It has not run on separate machines.
 
@@ -76,6 +77,10 @@ Three nodes, with four shards, on one shared machine whose load average was abou
 - With two restores 3 s apart, the simulator found a queued record of a lost incarnation that blocked the log, and a `Send`
   that failed because the second restore interrupted its rebuild.
 - An idle shard never refilled an emptied ledger. Its leader now asks each copy every 3 s.
+- With 3,000 users, one device reported a gap over two later messages. Its sibling had made an ordinary commit with a new credential
+  before the rebuild, and the user's KeyPackages were still too old to replace that leaf (I3). A commit now starts the rebuild first.
+  Removals and refreshes do not, so they keep that window, which lasts until the next upload of KeyPackages.
+- That run made 1.26 million authentication attempts. Each end of a session started one more loop of retries. Only the latest continues now.
 
 ## Planted bugs
 

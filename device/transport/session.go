@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"math"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -31,6 +33,11 @@ type Session struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	retries retryBudget
+	// authenticationCount lets only the latest authentication be retried. Otherwise each end of the
+	// session during an outage would add one more loop of retries.
+	authenticationCount atomic.Uint64
+	// authenticationMutex queues authentications in the order of their counts.
+	authenticationMutex sync.Mutex
 }
 
 // callOptions is the context value that controls how a call is queued.
@@ -104,7 +111,9 @@ func (s *Session) buildAuthentication(conn *connection) *korvelv1.Request {
 // authenticate queues an authentication on conn and handles its response in the background.
 func (s *Session) authenticate(conn *connection, attemptCount int) {
 	request, start := s.buildAuthentication(conn), time.Now()
-	reply := conn.enqueue(s.ctx, request, callOptions{hasPriority: true})
+	s.authenticationMutex.Lock()
+	count, reply := s.authenticationCount.Add(1), conn.enqueue(s.ctx, request, callOptions{hasPriority: true})
+	s.authenticationMutex.Unlock()
 	go func() {
 		response := conn.waitForResponse(s.ctx, reply)
 		s.observeAttempt(conn, request, response, start)
@@ -113,7 +122,9 @@ func (s *Session) authenticate(conn *connection, attemptCount int) {
 		case s.ctx.Err() != nil:
 		case refusal.GetCode().IsRetryable():
 			waitBeforeRetry(conn.ctx, refusal, attemptCount)
-			s.reauthenticate(conn, attemptCount+1)
+			if s.authenticationCount.Load() == count {
+				s.reauthenticate(conn, attemptCount+1)
+			}
 		case refusal != nil:
 			s.end(refusal)
 		case s.handler.Connected != nil:

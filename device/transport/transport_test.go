@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -168,5 +169,25 @@ func TestOnlyAShardsAnswerCountsAsService(t *testing.T) {
 		if isServed := conn.health.firstRefusalTime.Load() == 0; isServed != expected {
 			t.Errorf("response {%v}: isServed is %t", response, isServed)
 		}
+	}
+}
+
+func TestOnlyTheLatestAuthenticationIsRetried(t *testing.T) {
+	const authenticationCount = 100
+	var attemptCount atomic.Int64
+	config := startFakeNode(t, fakeNode{isUnavailable: true})
+	config.Observe = func(Attempt) { attemptCount.Add(1) }
+	client := Dial(config)
+	t.Cleanup(client.Close)
+	session := client.OpenSession("kofi", testKey, Handler{})
+	if _, err := session.WaitForHello(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for range authenticationCount {
+		session.Reauthenticate()
+	}
+	time.Sleep(time.Second)
+	if count := attemptCount.Load(); count >= 2*authenticationCount {
+		t.Errorf("%d authentications took %d attempts, expected retries of only one", authenticationCount, count)
 	}
 }

@@ -78,7 +78,9 @@ type submission struct {
 
 // commit submits plan until a commit is accepted.
 func (g *group) commit(ctx context.Context, plan commitPlan) (Position, error) {
-	if err := g.commitMutex.lock(ctx); err != nil {
+	if err := g.rebuildBeforeCommit(ctx, plan); err != nil {
+		return Position{}, err
+	} else if err := g.commitMutex.lock(ctx); err != nil {
 		return Position{}, err
 	}
 	defer g.commitMutex.unlock()

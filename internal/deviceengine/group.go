@@ -99,8 +99,8 @@ type groupView struct {
 	isUnverified bool
 	// isRepairing is set while this device restores the other members, and hasRepaired from then on.
 	isRepairing, hasRepaired bool
-	// hasRemovedLeaves is Restore.has_removed_leaves, until the group is rebuilt.
-	hasRemovedLeaves bool
+	// mayNeedRebuild is set from a RESTORE record until the service reports the group as rebuilt.
+	mayNeedRebuild bool
 }
 
 // isMember reports whether, as far as the device knows, the user has a leaf or may rejoin.

@@ -33,9 +33,7 @@ func (g *group) runUpkeep(ctx context.Context) error {
 		return err
 	}
 	return g.device.runDeferred(ctx, estimatedJoinBytes, func(ctx context.Context) (err error) {
-		if g.getView().hasRemovedLeaves {
-			_, err = g.ensureRebuilt(ctx)
-		} else if !isObsolete(g.getView()) {
+		if !isObsolete(g.getView()) {
 			_, err = g.commit(ctx, commitPlan{isObsolete: isObsolete})
 		}
 		return err

@@ -15,7 +15,7 @@ import (
 // message, one device rebuilds it: it resyncs, which its siblings can follow with no earlier secret, and
 // gives every other member a Welcome. See journal/restore.md.
 const (
-	// restoredCommitWindow spreads the first commits of restored groups in which nobody sends.
+	// restoredCommitWindow spreads the rebuilds of restored groups in which nobody sends.
 	restoredCommitWindow = 7 * 24 * time.Hour
 	minRebuildPollDelay  = 50 * time.Millisecond
 )
@@ -82,7 +82,7 @@ func (t *transaction) applyRestore(record *korvelv1.Record, restore *korvelv1.Re
 		window = t.scaleByMembers(proposalDelayPerMember)
 	}
 	t.repairTime = t.computeDueTime(backoff.DrawJitter(window))
-	t.group.updateView(func(view *groupView) { view.hasRemovedLeaves = restore.HasRemovedLeaves })
+	t.group.updateView(func(view *groupView) { view.mayNeedRebuild = true })
 }
 
 // enterIncarnation ends every transaction whose cursor has passed a restore, with or without its record.
@@ -120,6 +120,18 @@ func (g *group) wasRestoredAfter(ctx context.Context, sequence uint64) bool {
 	return g.fetchRecords(ctx, 1) == nil && isLaterIncarnation(g.getView().head, sequence)
 }
 
+// rebuildBeforeCommit precedes an ordinary commit, which a sibling that had applied a lost one cannot follow.
+// That sibling would get no Welcome either while the user's KeyPackages are older than the new leaf (I3).
+// A removal does not wait, because the rebuild would give the user a Welcome.
+func (g *group) rebuildBeforeCommit(ctx context.Context, plan commitPlan) error {
+	if !g.getView().mayNeedRebuild || len(plan.remove) > 0 {
+		return nil
+	} else if _, err := g.ensureRebuilt(ctx); err != nil {
+		return err
+	}
+	return g.sync(ctx)
+}
+
 // ensureRebuilt returns once the group accepts messages after a restore. wasPending is false if it already did.
 func (g *group) ensureRebuilt(ctx context.Context) (wasPending bool, err error) {
 	if err := g.rebuildMutex.lock(ctx); err != nil {
@@ -130,7 +142,7 @@ func (g *group) ensureRebuilt(ctx context.Context) (wasPending bool, err error) 
 	for attemptCount := 0; ; attemptCount++ {
 		lease, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{OnlyForRebuild: true})
 		if err == nil && lease.GetRestoreSequence() == 0 {
-			g.updateView(func(view *groupView) { view.hasRemovedLeaves = false })
+			g.updateView(func(view *groupView) { view.mayNeedRebuild = false })
 			return attemptCount > 0, nil
 		} else if lease.GetGranted() {
 			err = g.rebuildGroup(ctx, lease)

@@ -463,3 +463,29 @@ func TestRestoreOfALargeGroupWithOfflineMembers(t *testing.T) {
 		s.waitForTexts(later, sample[0])
 	}
 }
+
+// An ordinary commit would give the user a leaf that its old last-resort KeyPackage cannot replace (I3).
+func TestRestoreWithACommitBeforeTheRebuildLocksNoSiblingOut(t *testing.T) {
+	s := newRestoreScenario(t)
+	// The hook also keeps the phone from uploading KeyPackages.
+	phone := s.linkDevice("phone", func(config *deviceengine.Config) { config.Hooks.DisableRefresh = true })
+	s.createGroups(1)
+	group := s.groups[0]
+	s.verifyConvergence(group, phone, s.laptop, s.colleague)
+	phone.Disconnect()
+	rollBack := s.createBackup()
+	s.requireSuccess(s.colleague.UpdateLeaf(s.ctx, group))
+	s.requireNoError(s.laptop.SyncGroup(s.ctx, group))
+	s.laptop.Disconnect()
+	s.colleague.Disconnect()
+	rollBack()
+	s.resumeShards(restore.Options{})
+
+	phone.Connect()
+	s.waitForKind(phone, group, deviceengine.EventRestored)
+	s.requireSuccess(phone.UpdateLeaf(s.ctx, group))
+	s.colleague.Connect()
+	later := s.sendMessages(s.colleague, group, "later", 1)
+	s.laptop.Connect()
+	s.waitForTexts(later, s.laptop, phone)
+}
