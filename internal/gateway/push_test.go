@@ -260,8 +260,9 @@ func TestBlockedReadersDoNotDelayBatchedPushes(t *testing.T) {
 		if len(quiet.getPushes().sequences) != 1 {
 			t.Error("the push to a quiet connection waited for more than one tick")
 		}
+		time.Sleep(delay - 3*flushInterval)
 		earlyCount := len(reader.getPushes().sequences) - busyCount
-		time.Sleep(delay + flushInterval)
+		time.Sleep(4 * flushInterval)
 		if count := len(reader.getPushes().sequences) - busyCount; earlyCount != 0 || count != 1 {
 			t.Fatalf("the reader had %d records before the delay and %d after it, expected 0 and 1", earlyCount, count)
 		}
