@@ -15,6 +15,7 @@ func buildGapHistory(script string) *history.History {
 	log := &history.GroupLog{Records: []*history.Record{{Kind: korvelv1.Record_CREATION}}}
 	own, other := &history.Revocation{StolenDevice: 1}, &history.Revocation{User: 1, StolenDevice: 2}
 	var epoch uint64
+	var attempts []*history.Attempt
 	for word := range strings.FieldsSeq(script) {
 		sequence := uint64(len(log.Records) + 1)
 		record := &history.Record{Kind: commitKind, Epoch: epoch, Digest: sequence}
@@ -24,6 +25,12 @@ func buildGapHistory(script string) *history.History {
 			continue
 		case "message":
 			record.Kind = messageKind
+		case "stolen_message":
+			record.Kind = messageKind
+			attempts = append(attempts, &history.Attempt{
+				Device: other.StolenDevice, Operation: history.Attempt_SEND, Sequence: sequence, Digest: record.Digest,
+				GenerationDigest: sequence,
+			})
 		case "late_message":
 			record.Kind, record.Epoch = messageKind, epoch-1
 		case "join", "remove":
@@ -45,7 +52,8 @@ func buildGapHistory(script string) *history.History {
 	}
 	return &history.History{
 		Devices: []*history.Device{{}}, Logs: []*history.GroupLog{log}, Revocations: []*history.Revocation{own, other},
-		Streams: []*history.Stream{{Gaps: []*history.Span{{First: 1, Last: uint64(len(log.Records))}}}},
+		Streams:  []*history.Stream{{Gaps: []*history.Span{{First: 1, Last: uint64(len(log.Records))}}}},
+		Attempts: attempts,
 	}
 }
 
@@ -56,6 +64,9 @@ func TestGapNeedsACause(t *testing.T) {
 		"message join message remove message":              {GapNotMember: 2, GapUnexplained: 1},
 		"join late_message message":                        {GapUnexplained: 2},
 		"join evict message join":                          {GapUnexplained: 1},
+		"join evict stolen_message commit message join":    {GapNoDeposit: 1, GapUnexplained: 1},
+		"join evict stolen_message message join":           {GapUnexplained: 2},
+		"join stolen_message evict join stolen_message":    {GapUnexplained: 2},
 		"join join late_message":                           {GapUnexplained: 1},
 		"join message malformed message":                   {GapMalformedCommit: 1, GapUnexplained: 1},
 		"join malformed other_join message":                {GapMalformedCommit: 1},
