@@ -121,7 +121,7 @@ func Start(config Config) *Gateway {
 	g.hub = fanout.StartHub(g.ctx, fanout.Config{
 		Router: g.router, ReadClock: readClock, MaxPushDelay: config.MaxPushDelay, CoreCount: config.CoreCount,
 		MaxMemberships: int(g.limits.MaxConnections) * membershipsPerConnection,
-		CacheBytes:     int(g.limits.MaxOutputBytes / 2), Retention: config.Retention,
+		CacheBytes:     int(g.limits.MaxOutputBytes / 2), Retention: config.Retention, Link: g.link,
 	})
 	g.goroutines.Go(g.hub.Wait)
 	g.directory = affinity.NewDirectory(affinity.Config{

@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -59,7 +62,7 @@ func TestRefreshesOfQuietGroupsArePushedLaterAndOnce(t *testing.T) {
 		}
 		member.expectPromptRecords(func() { b.appendRecord(ids[len(ids)-2], nil, nil, nil) }, 2, 3)
 		member.expectPromptRecords(func() { b.appendRecord(ids[len(ids)-3], nil, nil, []string{member.user}) }, 2, 3)
-		time.Sleep(10 * time.Second)
+		time.Sleep(25 * time.Second)
 		for _, s := range sessions {
 			if count := len(s.getPushes().sequences); count != lazyGroupCount+3 {
 				t.Errorf("%s has %d records, expected %d", s.user, count, lazyGroupCount+3)
@@ -79,5 +82,66 @@ func TestHeldCommitsArePushedAtOnceToARefreshingUser(t *testing.T) {
 		if count := len(s.getPushes().sequences); count != lazyGroupCount+1 {
 			t.Errorf("the refreshing user has %d records, expected %d", count, lazyGroupCount+1)
 		}
+	})
+}
+
+// runWithFullLink keeps a write waiting for the node's link until the test calls releaseLink.
+func runWithFullLink(t *testing.T, test func(t *testing.T, b *backend, g *Gateway, releaseLink func())) {
+	synctest.Test(t, func(t *testing.T) {
+		var link *traffic.Link
+		link = traffic.NewLink(traffic.NodeLinkPolicy, func(probe traffic.Probe) {
+			time.AfterFunc(3*time.Millisecond, func() { link.DiscardProbe(probe) })
+		})
+		ctx, releaseLink := context.WithCancel(t.Context())
+		for range 3 {
+			go func() {
+				for granted := make(chan struct{}, 1); ctx.Err() == nil; {
+					if !link.RequestWrite(traffic.QueueBulk, int(traffic.NodeLinkPolicy.InitialSize), func() { granted <- struct{}{} }) {
+						select {
+						case <-granted:
+						case <-ctx.Done():
+						}
+					}
+				}
+			}()
+		}
+		b := newBackend(t)
+		b.leaseTerm = 2 * time.Second
+		config := Config{Link: link, Retention: time.Minute, ExchangePushLag: func(lag time.Duration) time.Duration { return lag }}
+		test(t, b, b.startGateway(t, config), releaseLink)
+	})
+}
+
+func TestFullLinkHoldsCommitsUntilTheirGroupIsUsed(t *testing.T) {
+	runWithFullLink(t, func(t *testing.T, b *backend, g *Gateway, releaseLink func()) {
+		sessions, ids := refreshAllGroups(t, b, g)
+		member := sessions[1]
+		time.Sleep(35 * time.Second) // The record cache has expired them.
+		if sequences := member.getPushes().sequences; !slices.Equal(sequences, []uint64{2, 3}) {
+			t.Errorf("a member has the records %v, expected only those of the active group", sequences)
+		}
+		member.expectPromptRecords(func() { b.appendRecord(ids[0], nil, nil, nil) }, 2, 3)
+		releaseLink()
+		time.Sleep(2 * time.Second)
+		if count := len(member.getPushes().sequences); count != lazyGroupCount+2 {
+			t.Errorf("a member has %d records once the link is idle, expected %d", count, lazyGroupCount+2)
+		}
+		expectMetric(t, g, "record_reads_total", 0)
+	})
+}
+
+func TestResumedDeviceIsNotPushedTheHeldCommitsThatItHas(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		sessions, ids := refreshAllGroups(t, b, g)
+		resumed := connectClient(t, g).openSession(sessions[1].user)
+		summary := korvelv1.NewGroupSummary(1, len(ids))
+		for _, id := range ids[:len(ids)-1] {
+			summary.AddCursor(id, 2)
+		}
+		summary.AddCursor(ids[len(ids)-1], 3)
+		request := &korvelv1.Request_Subscribe{Subscribe: &korvelv1.SubscribeRequest{Summary: summary}}
+		resumed.expectChangedGroups(resumed.sendRequest(&korvelv1.Request{Body: request}))
+		resumed.expectPromptRecords(func() { b.appendRecord(ids[len(ids)-2], nil, nil, nil) }, 3)
+		resumed.expectPromptRecords(func() { time.Sleep(30 * time.Second) })
 	})
 }

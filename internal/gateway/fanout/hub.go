@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -19,6 +20,8 @@ type GroupID = [korvelv1.GroupIDBytes]byte
 // Config configures a Hub.
 type Config struct {
 	Router shard.Router
+	// Link, unless it is nil, is the node's.
+	Link *traffic.Link
 	// ReadClock returns the time that Session and Connection expect.
 	ReadClock func() time.Duration
 	// MaxPushDelay is the time for which a loaded gateway batches the pushes to a busy connection.

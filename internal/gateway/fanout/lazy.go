@@ -1,7 +1,10 @@
 package fanout
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -13,8 +16,10 @@ import (
 const (
 	// A group is active for activeDuration after a record.
 	activeDuration = 2 * time.Second
-	// A held commit is released at a random time in this range, which spreads a revocation's pushes.
-	minHoldDuration, maxHoldDuration = 3 * time.Second, 10 * time.Second
+	// A held commit is due at a random time in this range, which spreads a revocation's pushes.
+	minHoldDuration, maxHoldDuration = 3 * time.Second, 25 * time.Second
+	// maxHeldCount bounds the commits that precede a group's next message.
+	maxHeldCount = 16
 	// promptDeliveryRate is how many deliveries of deferrable commits a second are too few to hold.
 	promptDeliveryRate = 500
 	// A user in minPromptGroupCount groups gets every commit at once. The held ones would otherwise take
@@ -26,17 +31,31 @@ const (
 type heldCommits struct {
 	after       uint64
 	releaseTime time.Duration
+	// updates outlive the record cache, so that the group's next message waits for no read.
+	updates []*update
+	// holdCount is lazyCommits.holdCount after the last of updates.
+	holdCount uint64
 }
+
+// isUnknownTo is false if the reply to a summary has told s of the commits, so that its device reads them.
+func (c *heldCommits) isUnknownTo(s *Subscriber) bool { return s.knownHoldCount < c.holdCount }
 
 // lazyCommits delays the commits of quiet groups that change no membership. Nobody needs one before the
 // group's next record, and a revocation makes thousands at once.
 type lazyCommits struct {
-	held          map[*group]heldCommits
+	held          map[*group]*heldCommits
 	promptLimiter *rate.Limiter
+	// holdCount numbers the commits that were held. byteCount is the size of those that still are.
+	holdCount uint64
+	byteCount int
+	// spareBytes may be released now. It is negative after the release of a large group.
+	spareBytes int64
+	// busyEndTime is activeDuration after a write last waited for the node's link.
+	busyEndTime time.Duration
 }
 
 func newLazyCommits() lazyCommits {
-	return lazyCommits{held: map[*group]heldCommits{}, promptLimiter: rate.NewLimiter(promptDeliveryRate, promptDeliveryRate)}
+	return lazyCommits{held: map[*group]*heldCommits{}, promptLimiter: rate.NewLimiter(promptDeliveryRate, promptDeliveryRate)}
 }
 
 // getPushedSequence returns the last record of g that was queued for m.
@@ -49,6 +68,9 @@ func (l *lazyCommits) getPushedSequence(g *group, m *member) uint64 {
 
 func (l *lazyCommits) forgetGroup(g *group) {
 	if g.isHeld {
+		for _, held := range l.held[g].updates {
+			l.byteCount -= len(held.encoded)
+		}
 		g.isHeld = false
 		delete(l.held, g)
 	}
@@ -57,58 +79,66 @@ func (l *lazyCommits) forgetGroup(g *group) {
 func (h *Hub) shouldHoldCommit(g *group, event *servicepb.StreamEvent, now time.Duration) bool {
 	if event.DeferrableAuthor == "" || now-g.lastRecordTime < activeDuration {
 		return false
+	} else if g.isHeld {
+		return len(h.lazy.held[g].updates) < maxHeldCount
 	}
 	deliveryCount, members := 0, h.index.listMembers(g)
 	for index := range members {
 		deliveryCount += len(h.index.getUser(&members[index]).subscribers)
 	}
-	return g.isHeld || !h.lazy.promptLimiter.AllowN(time.Now(), deliveryCount)
+	return deliveryCount > 0 && (now < h.lazy.busyEndTime || !h.lazy.promptLimiter.AllowN(time.Now(), deliveryCount))
 }
 
-// holdCommit makes the next record of g go only to the users who need it at once.
-func (h *Hub) holdCommit(g *group, author string, now time.Duration) {
+// holdCommit makes next, the next record of g, go only to the users who need it at once.
+func (h *Hub) holdCommit(g *group, next *update, author string, now time.Duration) {
+	l := &h.lazy
 	if !g.isHeld {
-		g.isHeld, h.lazy.held[g] = true, heldCommits{g.head, now + minHoldDuration + rand.N(maxHoldDuration-minHoldDuration)}
+		releaseTime := now + minHoldDuration + rand.N(maxHoldDuration-minHoldDuration)
+		g.isHeld, l.held[g] = true, &heldCommits{after: g.head, releaseTime: releaseTime}
 	}
 	h.metrics.heldCommits.Inc()
 	h.pushHeldCommits(g, now, func(u *user) bool {
 		return u.name == author || len(u.groupSlots) >= minPromptGroupCount ||
 			len(u.subscribers) > 0 && u.subscribers[0].Session.IsRefreshing()
 	})
+	if l.byteCount > h.config.CacheBytes {
+		next = &update{id: next.id, after: next.after, head: next.head}
+	}
+	l.holdCount, l.byteCount = l.holdCount+1, l.byteCount+len(next.encoded)
+	held := l.held[g]
+	held.updates, held.holdCount = append(held.updates, next), l.holdCount
 }
 
 // pushHeldCommits makes the selected members of g, which must be held, prompt.
 func (h *Hub) pushHeldCommits(g *group, now time.Duration, isSelected func(*user) bool) {
-	members := h.index.listMembers(g)
+	held, members := h.lazy.held[g], h.index.listMembers(g)
 	for index := range members {
 		if m := &members[index]; !m.isPrompt && isSelected(h.index.getUser(m)) {
-			m.isPrompt = true
-			h.stageUser(h.index.getUser(m))
+			h.stageLazyMember(m, held)
 		}
 	}
-	h.pushToStaged(now, h.listHeldUpdates(g)...)
+	h.pushToStaged(now, held.updates...)
+}
+
+// stageLazyMember makes m prompt, and stages its subscribers that lack held.
+func (h *Hub) stageLazyMember(m *member, held *heldCommits) {
+	if m.isPrompt {
+		return
+	}
+	m.isPrompt = true
+	for _, s := range h.index.getUser(m).subscribers {
+		if held.isUnknownTo(s) {
+			h.stageSubscriber(s)
+		}
+	}
 }
 
 func (h *Hub) pushHeldCommitsToUser(g *group, u *user, now time.Duration) {
-	if !g.isHeld {
-		return
+	if g.isHeld {
+		held := h.lazy.held[g]
+		h.stageLazyMember(h.index.findMember(g, u), held)
+		h.pushToStaged(now, held.updates...)
 	}
-	if m := h.index.findMember(g, u); !m.isPrompt {
-		m.isPrompt = true
-		h.stageUser(u)
-		h.pushToStaged(now, h.listHeldUpdates(g)...)
-	}
-}
-
-func (h *Hub) listHeldUpdates(g *group) (updates []*update) {
-	for after := h.lazy.held[g].after; after < g.head; after++ {
-		cached := h.cache.findUpdate(g.id, after+1)
-		if cached == nil {
-			return append(updates, &update{id: g.id, after: after, head: g.head})
-		}
-		updates = append(updates, cached)
-	}
-	return updates
 }
 
 func (h *Hub) endHold(g *group) {
@@ -119,24 +149,45 @@ func (h *Hub) endHold(g *group) {
 	h.lazy.forgetGroup(g)
 }
 
-// releaseDueCommits moves held commits to the connections' backlogs, which use spare bandwidth.
+// releaseDueCommits releases up to one window of the node's link, if no write waits for that link. On a
+// full link a commit therefore stays held until its group's next record.
 func (h *Hub) releaseDueCommits(now time.Duration) {
+	link, l := h.config.Link.GetStatistics(), &h.lazy
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for g, held := range h.lazy.held {
-		if held.releaseTime > now {
-			continue
-		}
-		for _, m := range h.index.listMembers(g) {
-			if m.isPrompt {
-				continue
-			}
-			for _, s := range h.index.getUser(&m).subscribers {
-				s.queue.pushRange(g.id, missedRange{subscriber: s, after: held.after, last: g.head}, now)
-			}
-		}
-		h.endHold(g)
+	if slices.Max(link.WaitDurations[:]) > 0 {
+		l.busyEndTime = now + activeDuration
+		return
 	}
+	l.spareBytes = min(l.spareBytes, 0) + cmp.Or(link.WindowBytes, math.MaxInt64)
+	for g, held := range l.held {
+		if l.spareBytes <= 0 {
+			return
+		} else if held.releaseTime <= now {
+			l.spareBytes -= h.releaseCommits(g, held, now)
+		}
+	}
+}
+
+// releaseCommits moves held to the connections' backlogs, which yield to new records.
+func (h *Hub) releaseCommits(g *group, held *heldCommits, now time.Duration) (byteCount int64) {
+	members := h.index.listMembers(g)
+	for index := range members {
+		h.stageLazyMember(&members[index], held)
+	}
+	for _, released := range held.updates {
+		byteCount += int64(len(released.encoded)+updateOverheadBytes) * int64(len(h.stagedQueues))
+		if released.encoded != nil {
+			h.cache.addUpdate(new(*released), now) // The expiry of the original's entry does not remove a copy.
+		}
+	}
+	h.takeStaged(func(q *Queue) {
+		for _, s := range q.staged {
+			q.pushRange(g.id, missedRange{subscriber: s, after: held.after, last: g.head}, now)
+		}
+	})
+	h.endHold(g)
+	return byteCount
 }
 
 // PushHeldCommits pushes the held commits of all groups of the user of s, who is about to refresh them.

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxCacheAge exceeds the time in which the devices of a lost zone arrive.
-	maxCacheAge = 30 * time.Second
+	// maxCacheAge exceeds the time in which the backlog of a lost zone is served.
+	maxCacheAge = 2 * time.Minute
 	// updateOverheadBytes is charged for each update in addition to its encoding.
 	updateOverheadBytes = 160
 	maxCursorsPerRead   = 256

@@ -65,7 +65,7 @@ func (h *Hub) routeRecord(g *group, event *servicepb.StreamEvent, index int, now
 		h.cache.addUpdate(next, now)
 	}
 	if h.shouldHoldCommit(g, event, now) {
-		h.holdCommit(g, event.DeferrableAuthor, now)
+		h.holdCommit(g, next, event.DeferrableAuthor, now)
 	} else if g.isHeld {
 		h.pushHeldCommits(g, now, func(*user) bool { return true })
 		h.endHold(g)
@@ -84,20 +84,29 @@ func (h *Hub) routeRecord(g *group, event *servicepb.StreamEvent, index int, now
 // of one connection share one copy.
 func (h *Hub) stageUser(u *user) {
 	for _, s := range u.subscribers {
-		if len(s.queue.staged) == 0 {
-			h.stagedQueues = append(h.stagedQueues, s.queue)
-		}
-		s.queue.staged = append(s.queue.staged, s)
+		h.stageSubscriber(s)
 	}
 }
 
+func (h *Hub) stageSubscriber(s *Subscriber) {
+	if len(s.queue.staged) == 0 {
+		h.stagedQueues = append(h.stagedQueues, s.queue)
+	}
+	s.queue.staged = append(s.queue.staged, s)
+}
+
 func (h *Hub) pushToStaged(now time.Duration, updates ...*update) {
+	h.batching.pushCount.Add(int64(len(h.stagedQueues)))
+	h.takeStaged(func(q *Queue) { q.pushUpdates(q.staged, updates, now) })
+}
+
+// takeStaged visits the queues with staged subscribers, and then unstages those.
+func (h *Hub) takeStaged(visit func(*Queue)) {
 	for _, q := range h.stagedQueues {
-		q.pushUpdates(q.staged, updates, now)
+		visit(q)
 		clear(q.staged)
 		q.staged = q.staged[:0]
 	}
-	h.batching.pushCount.Add(int64(len(h.stagedQueues)))
 	clear(h.stagedQueues)
 	h.stagedQueues = h.stagedQueues[:0]
 }

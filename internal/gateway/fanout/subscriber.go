@@ -41,6 +41,8 @@ type Subscriber struct {
 	// The Hub's mutex guards these. user is set from the first subscription until Close.
 	user       *user
 	hasSummary bool
+	// knownHoldCount is lazyCommits.holdCount at the latest summary.
+	knownHoldCount uint64
 
 	// accountUpdates are encoded. The Queue's mutex guards them.
 	accountUpdates [][]byte
@@ -150,6 +152,9 @@ func (s *Subscriber) SubscribeBySummary(
 		s.withUser(func(h *Hub, u *user) {
 			h.addSubscriber(u, s)
 			s.hasSummary, response = true, h.compareSummary(u, summary, isCurrent)
+			if err == nil && !isLinearizable { // The caller of a Sync may have stopped waiting for the reply.
+				s.knownHoldCount = h.lazy.holdCount
+			}
 		})
 		if response == nil {
 			err = korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "the session's pushes have ended")
