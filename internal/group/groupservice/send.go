@@ -176,8 +176,22 @@ func (c *messageCall) refuseMessage(err error) {
 	} else if refusal.Code == korvelv1.Error_WRONG_EPOCH && c.commitPause > 0 {
 		sender.pauseCommits(c.commitPause)
 	}
-	if isEpochRefusal(err) && (!c.isDelayed || refusal.Code == korvelv1.Error_GROUP_SEALED) {
-		refusal.Missed, _ = sender.fetchReplay(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true})
+	if isEpochRefusal(err) || refusal.Code == korvelv1.Error_DUPLICATE_GENERATION {
+		refusal.Missed = c.readMissedRecords(sender, refusal.Code == korvelv1.Error_GROUP_SEALED)
 	}
 	c.reply.sendResponse(servicepb.NewErrorResponse(refusal), nil)
+}
+
+// readMissedRecords returns only the head if afterSequence is old, because the sender has probably been
+// pushed the records since. After an error it returns nil.
+func (c *messageCall) readMissedRecords(sender *call, isSealed bool) *korvelv1.FetchResponse {
+	const maxRecentRecords = 4
+	if !isSealed && (c.isDelayed || c.commitPause == 0) {
+		head, err := sender.fetchReplay(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, MaxBytes: 1, OnlyIfComplete: true})
+		if err != nil || c.isDelayed || head.HeadSequence > c.afterSequence+maxRecentRecords {
+			return head
+		}
+	}
+	missed, _ := sender.fetchReplay(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true})
+	return missed
 }
