@@ -14,9 +14,8 @@ import (
 
 var (
 	// errLeafReplaced reports that a record which the device has not applied changes the own leaf.
-	errLeafReplaced      = errors.New("device: the own leaf has been replaced")
-	errNoCommitter       = errors.New("device: no member has committed the proposal")
-	errDelegationOverdue = errors.New("device: the delegation has timed out")
+	errLeafReplaced = errors.New("device: the own leaf has been replaced")
+	errNoCommitter  = errors.New("device: no member has committed the proposal")
 )
 
 // prepareDelegation builds a refresh as an Update proposal, for which the service finds a committer.

@@ -201,8 +201,6 @@ type group struct {
 	// isScheduled reports that the refresh scheduler knows the leaf as stale. isRefreshing is set during a
 	// refresh's attempts, which fetch the records that they need.
 	isScheduled, isRefreshing atomic.Bool
-	// cancelRefresh ends the running attempt. It is guarded by refresher.mutex.
-	cancelRefresh context.CancelCauseFunc
 
 	// fetchMutex serialises fetchKnownRecords.
 	fetchMutex contextMutex

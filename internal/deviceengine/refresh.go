@@ -54,8 +54,6 @@ func (r *refresher) handleEventLocked(event refresh.Event) {
 		case refresh.StartAttempt:
 			r.startAttempt(action)
 			d.scheduleTask(&r.catchUpTask, d.catchUpAfterRefresh)
-		case refresh.CancelAttempt:
-			d.findGroup(action.ID).cancelRefresh(errDelegationOverdue)
 		case refresh.SetTimer:
 			if r.timer != nil {
 				r.timer.Stop()

@@ -33,19 +33,14 @@ func withUrgency(ctx context.Context) context.Context {
 // startAttempt runs action in the background. The caller holds the mutex.
 func (r *refresher) startAttempt(action refresh.StartAttempt) {
 	c, g := r.connection, r.device.findGroup(action.ID)
-	ctx, cancel := context.WithCancelCause(withPriority(c.ctx, priorityRefresh))
+	ctx := withPriority(c.ctx, priorityRefresh)
 	ctx = transport.WithDequeueCallback(ctx, func() { r.handleEvent(refresh.RequestSent{ID: g.id}) })
 	if action.IsUrgent {
 		ctx = withRetryPriority(ctx)
 	}
-	g.cancelRefresh = cancel
 	c.spawn(func() {
-		defer cancel(nil)
 		wasUnloaded := g.isUnloaded()
 		result, err := (&refreshAttempt{action, g}).run(ctx)
-		if err != nil && ctx.Err() != nil {
-			err = context.Cause(ctx)
-		}
 		r.endAttempt(c, g, result.conflict, err)
 		// A state that was loaded only for the refresh is freed at once. followLog repeats a failure.
 		if wasUnloaded && result.accepted.Sequence != 0 {
@@ -71,7 +66,6 @@ func (r *refresher) endAttempt(c *connection, g *group, conflict *korvelv1.Confl
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	g.cancelRefresh = nil
 	r.handleEventLocked(refresh.AttemptEnded{Group: r.describeGroup(g), Outcome: outcome, Conflict: conflict})
 }
 
@@ -83,8 +77,6 @@ func classifyOutcome(conflict *korvelv1.Conflict, err error) refresh.Outcome {
 		return refresh.OutcomeLeafReplaced
 	case errors.Is(err, errLargeBacklog):
 		return refresh.OutcomeLargeBacklog
-	case errors.Is(err, errDelegationOverdue):
-		return refresh.OutcomeCancelled
 	case err != nil && !isAnyError(err, errNotActive, errStateChanged):
 		return refresh.OutcomeError
 	case conflict != nil:

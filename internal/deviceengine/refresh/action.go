@@ -56,9 +56,6 @@ type StartAttempt struct {
 	MaxCiphertexts int
 }
 
-// CancelAttempt ends the wait for a delegation.
-type CancelAttempt struct{ ID GroupID }
-
 // SetTimer asks for a TimerFired at Time. It replaces the previous one.
 type SetTimer struct{ Time time.Time }
 
@@ -66,6 +63,5 @@ type SetTimer struct{ Time time.Time }
 type ReplaceKeyPackages struct{}
 
 func (StartAttempt) isAction()       {}
-func (CancelAttempt) isAction()      {}
 func (SetTimer) isAction()           {}
 func (ReplaceKeyPackages) isAction() {}

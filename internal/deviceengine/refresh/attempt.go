@@ -1,7 +1,8 @@
 package refresh
 
 import (
-	"slices"
+	"cmp"
+	"math"
 	"time"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -37,6 +38,8 @@ type attempt struct {
 	// queuedBytes is the size of a prepared request that is not sent.
 	queuedBytes int
 	isDelegated bool
+	// ciphertextBound is the most that the attempt's commit can have, or zero if it plans none.
+	ciphertextBound int
 }
 
 func (l *leaf) getTransferEndTime() time.Time {
@@ -45,8 +48,12 @@ func (l *leaf) getTransferEndTime() time.Time {
 }
 
 func (s *Scheduler) startAttempt(l *leaf) {
-	s.actions = append(s.actions, s.planAttempt(l))
+	planned := s.planAttempt(l)
+	s.actions = append(s.actions, planned)
 	s.running[l.ID], l.attempt = l, attempt{startTime: s.now}
+	if planned.Method == MethodCommit {
+		l.ciphertextBound = min(int(l.MemberCount), cmp.Or(planned.MaxCiphertexts, math.MaxInt))
+	}
 	s.transferEndTime = getLater(s.transferEndTime, l.getTransferEndTime())
 	s.requestTimer(s.now.Add(slotTimeout))
 }
@@ -55,7 +62,7 @@ func (e RequestPrepared) applyTo(s *Scheduler) {
 	if l := s.running[e.ID]; l != nil {
 		s.dequeueRequest(l)
 		l.queuedBytes, l.isDelegated, l.sendTime = e.ByteCount, e.IsDelegated, time.Time{}
-		s.costs.recordPrepared(e, s.now)
+		s.costs.recordPrepared(e, l.ciphertextBound, s.now)
 		if !e.IsDelegated && l.holdsSlot[windowDelegation] {
 			s.releaseSlots(l, windowDelegation)
 			s.acquireSlot(l, windowUpload)
@@ -67,9 +74,6 @@ func (e RequestSent) applyTo(s *Scheduler) {
 	if l := s.running[e.ID]; l != nil {
 		s.dequeueRequest(l)
 		s.releaseSlots(l, windowUnsent)
-		if l.isDelegated {
-			s.requestTimer(s.now.Add(s.costs.getDelegationTimeout(l)))
-		}
 	}
 }
 
@@ -121,37 +125,13 @@ func (s *Scheduler) finishRefresh(l *leaf) {
 	l.conflict, l.hasWaitingSender = nil, false
 }
 
-// isOverdue reports whether an own commit should replace the delegation of l. A device that is behind, or
-// has lost an epoch, would need a download and an epoch of its own, so it waits for the service's timeouts.
-func (s *Scheduler) isOverdue(l *leaf) bool {
-	isWaiting := l.isDelegated && !l.sendTime.IsZero() && !l.needsOwnCommit && !s.Config.AlwaysDelegate
-	canCommit := l.conflict == nil && l.ReceivedSequence >= l.HeadSequence
-	return isWaiting && canCommit && s.hasExpired(l.sendTime.Add(s.costs.getDelegationTimeout(l)))
-}
-
-// expireAttempts frees the slots of slow attempts. If the device has nothing else to send, it also
-// cancels overdue delegations, the smallest first, to commit in those groups itself.
+// expireAttempts frees the slots of slow attempts.
 func (s *Scheduler) expireAttempts() {
-	var overdue []*leaf
 	s.transferEndTime = time.Time{}
 	for _, l := range s.running {
 		s.transferEndTime = getLater(s.transferEndTime, l.getTransferEndTime())
 		if s.hasExpired(l.startTime.Add(slotTimeout)) {
 			s.releaseAllSlots(l)
 		}
-		if s.isOverdue(l) {
-			overdue = append(overdue, l)
-		}
-	}
-	slices.SortFunc(overdue, compareSizes)
-	for _, l := range slices.Backward(overdue) {
-		if s.isFull(windowUnsent) {
-			s.requestTimer(s.now)
-			return
-		}
-		l.needsOwnCommit = true
-		s.acquireSlot(l, windowUnsent)
-		s.costs.recordDelegationTime(&l.Group, s.now.Sub(l.sendTime))
-		s.actions = append(s.actions, CancelAttempt{l.ID})
 	}
 }

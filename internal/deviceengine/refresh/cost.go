@@ -11,12 +11,15 @@ const (
 	minDelegatedCiphertexts = 4
 
 	// Each estimate starts from an assumed sample, which observations soon outweigh.
-	assumedBytes             = 64 << 10
-	assumedCPUTime           = 12 * time.Millisecond
-	assumedBytesPerRoundTrip = 192 << 10
-	assumedDelegationCount   = 8
+	assumedBytes                               = 64 << 10
+	assumedCPUTime                             = 12 * time.Millisecond
+	assumedBytesPerRoundTrip                   = 192 << 10
+	assumedDelegationCount                     = 8
+	assumedDelegationWindow                    = 512
+	assumedRefreshCount                        = 512
+	assumedCiphertexts, assumedCiphertextBound = 150, 1000
 	// assumedCommitterTime is what a delegation takes beyond the device's own round trip.
-	assumedCommitterTime = 100 * time.Millisecond
+	assumedCommitterTime = 150 * time.Millisecond
 
 	// The delegation window grows while committers take less than targetCommitterTime, which is below the
 	// time after which the service invites a second member.
@@ -46,6 +49,10 @@ type costModel struct {
 	// The own commits took cpuTime for commitBytes.
 	cpuTime     time.Duration
 	commitBytes int
+	// Update paths had ciphertextCount ciphertexts, where those of blank trees would have had ciphertextBound.
+	ciphertextCount, ciphertextBound int
+	// Of refreshCount refreshed leaves, this device had started ownRefreshCount.
+	refreshCount, ownRefreshCount int
 	// The send queue was not empty for linkTime, up to queueChangeTime, and sentBytes have left it.
 	linkTime        time.Duration
 	sentBytes       int
@@ -72,12 +79,21 @@ func (m *costModel) recordGroups(leaves map[GroupID]*leaf) {
 	}
 }
 
-func (m *costModel) recordPrepared(request RequestPrepared, now time.Time) {
+func (m *costModel) recordPrepared(request RequestPrepared, ciphertextBound int, now time.Time) {
+	ciphertextCount := ciphertextBound
 	if !request.IsDelegated {
+		ciphertextCount = min(max(request.ByteCount-baseCommitBytes, 0)/ciphertextBytes, ciphertextBound)
 		m.cpuTime, m.commitBytes = m.cpuTime+request.CPUTime, m.commitBytes+request.ByteCount
 	}
+	m.ciphertextCount, m.ciphertextBound = m.ciphertextCount+ciphertextCount, m.ciphertextBound+ciphertextBound
 	if m.queuedCount++; m.queuedCount == 1 {
 		m.queueChangeTime = now
+	}
+}
+
+func (m *costModel) recordRefresh(isOwn bool) {
+	if m.refreshCount++; isOwn {
+		m.ownRefreshCount++
 	}
 }
 
@@ -125,13 +141,12 @@ func (m *costModel) estimateByteRate() float64 {
 	return min(cpuRate, linkRate)
 }
 
-// getDelegationTimeout returns the wait after which an own commit for l is likely to be faster.
-func (m *costModel) getDelegationTimeout(l *leaf) time.Duration {
-	timeout := m.estimateDelegationTime()
-	if !l.hasWaitingSender {
-		timeout *= 2
+// estimateSiblingFactor returns by how much all siblings together are faster than this device.
+func (m *costModel) estimateSiblingFactor() float64 {
+	if m.groupCount <= maxUnsharedGroups {
+		return 1
 	}
-	return timeout + committerTimePerMember*time.Duration(l.MemberCount)
+	return float64(2*assumedRefreshCount+m.refreshCount) / float64(assumedRefreshCount+m.ownRefreshCount)
 }
 
 // expectsCommitter is false if most delegations have failed in groups of this size, or in all larger ones.
@@ -150,14 +165,17 @@ func (m *costModel) computeMaxCiphertexts(group *Group, skipsQueue bool) int {
 	if !m.expectsCommitter(group) {
 		return 0
 	}
-	delegationTime := m.estimateDelegationTime()
-	availableTime, groupCount, classes := delegationTime-m.roundTrip, m.groupCount, m.classes[:]
-	if skipsQueue {
-		groupCount, classes = 1, []sizeClass{{groupCount: 1, memberCount: group.MemberCount}}
+	delegationTime, byteRate := m.estimateDelegationTime(), m.estimateByteRate()
+	groupCount, classes := 1, []sizeClass{{groupCount: 1, memberCount: group.MemberCount}}
+	ciphertextsPerMember := 1.0
+	if !skipsQueue {
+		groupCount, classes, byteRate = m.groupCount, m.classes[:], byteRate*m.estimateSiblingFactor()
+		// No tree is known before it is loaded, so each counts as filled like the earlier ones.
+		ciphertextsPerMember = float64(assumedCiphertexts+m.ciphertextCount) / float64(assumedCiphertextBound+m.ciphertextBound)
 	}
-	availableTime += delegationTime * time.Duration(groupCount) / maxDelegationWindow
-	// No tree is known before it is loaded, so each counts as blank: one ciphertext for each member.
-	budget := (int(availableTime.Seconds()*m.estimateByteRate()) - groupCount*baseCommitBytes) / ciphertextBytes
+	availableTime := delegationTime - m.roundTrip + delegationTime*time.Duration(groupCount)/assumedDelegationWindow
+	availableBytes := availableTime.Seconds()*byteRate - float64(groupCount*baseCommitBytes)
+	budget := int(availableBytes / ciphertextBytes / ciphertextsPerMember)
 	for _, class := range classes {
 		if class.groupCount > 0 && int(class.memberCount/class.groupCount) > budget/groupCount {
 			return max(budget/groupCount, minDelegatedCiphertexts)

@@ -112,8 +112,6 @@ const (
 	OutcomeLeafReplaced
 	// OutcomeLargeBacklog means that the backlog exceeds the attempt's FetchLimit.
 	OutcomeLargeBacklog
-	// OutcomeCancelled follows a CancelAttempt.
-	OutcomeCancelled
 	OutcomeError
 )
 

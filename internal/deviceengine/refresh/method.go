@@ -8,6 +8,8 @@ const (
 	// A larger group than maxUncontendedMembers replays even if a resync is smaller, because many of its
 	// users may refresh at once, and each resync takes an epoch of its own.
 	maxUncontendedMembers = 512
+	// A device that has time for commits with minReplayCiphertexts has time to replay a short backlog too.
+	minReplayCiphertexts = 128
 )
 
 // planAttempt chooses the cheapest method, whose cost does not depend on the backlog.
@@ -27,7 +29,7 @@ func (s *Scheduler) planAttempt(l *leaf) StartAttempt {
 	case l.State == StateInvited:
 		attempt.Method = MethodJoin
 	case l.allowsDelegation() && (l.conflict != nil || s.Config.AlwaysDelegate),
-		maxCiphertexts > 0 && l.ReceivedSequence < l.HeadSequence:
+		maxCiphertexts > 0 && s.isDownloadSlower(l, maxCiphertexts):
 		attempt.Method = MethodDelegate
 	default:
 		attempt.MaxCiphertexts = maxCiphertexts
@@ -44,6 +46,16 @@ func (l *leaf) allowsDelegation() bool {
 	return l.conflict.Epoch == l.Epoch && len(l.conflict.Proposals) == 0
 }
 
+// isDownloadSlower reports whether a delegation is faster than obtaining the current state of l.
+func (s *Scheduler) isDownloadSlower(l *leaf, maxCiphertexts int) bool {
+	isBusy := maxCiphertexts < min(int(l.MemberCount), minReplayCiphertexts)
+	return l.ReceivedSequence < l.HeadSequence && (isBusy || l.HeadSequence-l.ReceivedSequence > s.getMaxRecords(l))
+}
+
+func (s *Scheduler) getMaxRecords(l *leaf) uint64 {
+	return s.Config.MaxReplayRecords + uint64(l.MemberCount/membersPerReplayRecord)
+}
+
 // planReplay commits if the backlog takes at most one fetch of few records and bytes, and otherwise
 // resyncs. See journal/replay-or-resync.md.
 func (s *Scheduler) planReplay(l *leaf, attempt *StartAttempt) {
@@ -52,13 +64,12 @@ func (s *Scheduler) planReplay(l *leaf, attempt *StartAttempt) {
 		// While the epoch is held, later records are messages, which are not worth a round trip.
 		attempt.TargetSequence = l.conflict.HeadSequence
 	}
-	maxRecords := s.Config.MaxReplayRecords + uint64(l.MemberCount/membersPerReplayRecord)
 	switch {
 	case l.ReceivedSequence >= attempt.TargetSequence:
 	case l.conflict.GetSubmitProposal() || len(l.conflict.GetProposals()) > 0:
 		// A resync takes an epoch of its own, so where other users wait, a larger fetch is cheaper.
 		attempt.FetchLimit = FetchLimitResponse
-	case l.ReceivedSequence < l.conflict.GetHeadSequence(), attempt.TargetSequence-l.ReceivedSequence > maxRecords:
+	case l.ReceivedSequence < l.conflict.GetHeadSequence(), attempt.TargetSequence-l.ReceivedSequence > s.getMaxRecords(l):
 		// A conflict lacks records only after a resync, or if they exceed the service's replay limit.
 		attempt.Method = MethodResync
 	case l.MemberCount > maxUncontendedMembers:

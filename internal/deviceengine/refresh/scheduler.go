@@ -147,6 +147,7 @@ func (s *Scheduler) updateLeaf(group Group) {
 	}
 	if l != nil && group.LeafCount > l.LeafCount {
 		s.progressTime = s.now
+		s.costs.recordRefresh(s.running[group.ID] != nil)
 	} else if l != nil && group.LeafCount < l.LeafCount { // A restore has undone a refresh.
 		s.isQueueOutdated = true
 	}
@@ -195,9 +196,7 @@ func (e AccountChanged) applyTo(s *Scheduler) {
 // expediteLeaf starts the refresh of l outside the windows, or else makes it the first in the order.
 func (s *Scheduler) expediteLeaf(l *leaf) {
 	l.hasWaitingSender = true
-	if count := max(s.ownCount, s.share.RevocationCount); s.running[l.ID] != nil {
-		s.requestTimer(s.now)
-	} else if s.isResumed && l.isStale(count) {
+	if count := max(s.ownCount, s.share.RevocationCount); s.running[l.ID] == nil && s.isResumed && l.isStale(count) {
 		l.refresh = refresh{targetCount: count}
 		s.startAttempt(l)
 	}

@@ -19,7 +19,7 @@ const revokedTag = 7
 var (
 	methodNames  = []string{"commit", "delegate", "resync", "join"}
 	stateNames   = []string{"active", "invited", "lost"}
-	outcomeNames = []string{"changed", "conflict", "no-committer", "leaf-replaced", "large-backlog", "cancelled", "error"}
+	outcomeNames = []string{"changed", "conflict", "no-committer", "leaf-replaced", "large-backlog", "error"}
 )
 
 // fakeDevice is the caller of a Scheduler. It fails the test if an action breaks the package's contract.
@@ -88,11 +88,6 @@ func (d *fakeDevice) handleEvent(event Event) {
 			}
 			d.attempts[index] = action
 			d.addOutput(formatAttempt(action, d.groups[index]), index)
-		case CancelAttempt:
-			if _, isRunning := d.attempts[getIndex(action.ID)]; !isRunning {
-				d.t.Fatalf("group %d has no attempt to cancel", getIndex(action.ID))
-			}
-			d.addOutput("cancel", getIndex(action.ID))
 		case SetTimer:
 			d.timerTime = action.Time
 		case ReplaceKeyPackages:
