@@ -182,5 +182,8 @@ func (m *costModel) computeMaxCiphertexts(group *Group, skipsQueue bool) int {
 		}
 		budget, groupCount = budget-int(class.memberCount), groupCount-int(class.groupCount)
 	}
+	if !skipsQueue { // One blank tree among filled ones can still take longer than all the others.
+		return m.computeMaxCiphertexts(group, true)
+	}
 	return 0
 }
