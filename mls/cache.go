@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"math/rand/v2"
 	"sync"
 	"weak"
 
@@ -129,7 +130,12 @@ func newCacheKey(fields ...[]byte) (key cacheKey) {
 	return key
 }
 
-const memoShardCount = 32
+const (
+	memoShardCount = 32
+	// One in promotionInterval hits marks its entry as recent. That needs the shard's write lock, at
+	// which all receivers of a message arrive together.
+	promotionInterval = 8
+)
 
 // memoTable is a sharded LRU table of successful results. Concurrent callers with
 // the same key wait for one computation.
@@ -151,9 +157,13 @@ func newMemoTable[V any](maxEntries int) *memoTable[V] {
 }
 
 func (t *memoTable[V]) find(key cacheKey) (value V, found bool) {
-	entry, found := t[key[0]%memoShardCount].Get(key)
+	shard := t[key[0]%memoShardCount]
+	entry, found := shard.Peek(key)
 	if !found {
 		return value, false
+	}
+	if rand.N(promotionInterval) == 0 {
+		shard.Get(key)
 	}
 	entry.computation.Wait()
 	return entry.value, entry.succeeded
