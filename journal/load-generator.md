@@ -75,3 +75,35 @@ up before any sibling records its state, and the checker names the groups that d
 
 In one run every revocation seemed to take 14.7 s longer. That fits a step of the wall clock between the starts of the worker
 and of its siblings, which now inherit the worker's offset.
+
+## A worker that falls behind on half of its cores
+20,223 online devices and 11,000 messages a second need about 15 cores. On 32 cores shared with other work, the worker ran on 3 to 10,
+while 10 to 14 more of its threads waited for a core. We had no idle machine of that size, so the kernel's share of the cause
+is not separated from the rest.
+
+The mutex profile had 62 to 85% of its delay in the runtime's heap and stack locks, and 11 to 36% in the lock of the context that
+all operations shared. Each operation had a new goroutine, which grew its stack to sign. A holder of those locks that loses its core
+stops every thread that allocates. In the block profile of the CPU slots, the largest item was the write lock of the signature
+cache. Once deliveries lag, each send first queues for a slot to catch up: 110,000 goroutines and a million jobs waited, and the GC
+target of 400% turned that into 45 GB.
+
+Operations now run on pooled goroutines with contexts of their own, and most cache hits take a read lock. Deliveries a second with
+3,000 users and 2,500 messages a second, the three versions side by side on an overloaded machine, three times:
+
+| Version | Deliveries/s | CPU for each, µs |
+|---|---|---|
+| Before | 41,000, 27,900, 39,200 | 70, 91, 69 |
+| Pool | 45,800, 36,000, 36,200 | 69, 75, 69 |
+| Pool and read lock | 46,300, 33,900, 42,400 | 69, 80, 63 |
+
+At 20,223 devices the pool showed no gain that the noise did not hide: it grows while sends are blocked. Several smaller workers
+share none of these locks. An application with one device has no shared cache and sends far less, so the SDK shares the limit only
+in a process with thousands of devices.
+
+With a TLS connection for each device, a delivery costs 97 µs and allocates 10 KB: 28% of the time is MLS, 21% the connection and
+about 15% the collector, whose cycle over 2.1 GB takes 5 CPU-s. Huge pages for the heap gave 2.12 cores instead of 2.15, and were dropped.
+
+## Balance
+The first organization of `peak.toml` has 42 to 48% of the deliveries' cost, but had 30% of the workers, because set-up counted for half.
+It now counts for a fifth, and the other organizations keep enough workers for their connections. Rounding shares to whole workers
+had given some 16,000 devices and others 10,700, so a boundary now moves by at most an eighth of a share.
