@@ -54,6 +54,8 @@ type plannedNode struct {
 	liveness          Liveness
 	replicas, leaders nodeLoad
 	incomingCount     int
+	// sharedCounts holds the number of shards that this node has in common with each other one.
+	sharedCounts map[shard.NodeID]int
 }
 
 func (n *plannedNode) isEligible() bool {
@@ -74,7 +76,8 @@ type planner struct {
 func newPlanner(topology *Topology, getLiveness func(shard.NodeID) Liveness) *planner {
 	p := &planner{topology: topology, nodes: map[shard.NodeID]*plannedNode{}}
 	for _, id := range topology.listNodeIDs() {
-		if p.nodes[id] = (&plannedNode{NodeRecord: topology.Nodes[id], liveness: getLiveness(id)}); p.nodes[id].isEligible() {
+		p.nodes[id] = &plannedNode{NodeRecord: topology.Nodes[id], liveness: getLiveness(id), sharedCounts: map[shard.NodeID]int{}}
+		if p.nodes[id].isEligible() {
 			p.eligible = append(p.eligible, p.nodes[id])
 		}
 	}
@@ -89,6 +92,9 @@ func (p *planner) addLoad(id shard.ID, delta int) {
 	for index, node := range p.topology.Targets[id] {
 		if p.nodes[node].replicas.add(id, delta); index == 0 {
 			p.nodes[node].leaders.add(id, delta)
+		}
+		for _, other := range p.topology.Targets[id] {
+			p.nodes[node].sharedCounts[other] += delta
 		}
 	}
 }
@@ -211,23 +217,36 @@ func (p *planner) moveReplica(id shard.ID, source shard.NodeID, destination *pla
 
 // selectDestination returns the node, or nil, whose zone occurs least in zones
 // and that has the fewest replicas. overlap is that number of occurrences.
+// A tie goes to the node that shares most shards with id's other nodes. Nodes thus form fixed
+// sets, in which one frame carries a Raft round of all shards. See journal/scale-out.md.
 func (p *planner) selectDestination(id shard.ID, zones []string) (best *plannedNode, overlap int) {
 	targets := p.topology.Targets[id]
+	countShared := func(node *plannedNode) (count int) {
+		for _, target := range targets {
+			count += p.nodes[target].sharedCounts[node.ID]
+		}
+		return count
+	}
 	for _, node := range p.eligible {
 		if node.incomingCount >= maxMovesPerNode || slices.Contains(targets, node.ID) {
 			continue
 		}
 		count := countZone(zones, node.Zone)
-		if best == nil || cmp.Or(count-overlap, node.replicas[id.Kind()]-best.replicas[id.Kind()], node.replicas[0]-best.replicas[0],
-			cmp.Compare(hashPlacement(id, node.ID), hashPlacement(id, best.ID))) < 0 {
+		order := -1
+		if best != nil {
+			order = cmp.Or(count-overlap, node.replicas[id.Kind()]-best.replicas[id.Kind()], node.replicas[0]-best.replicas[0])
+		}
+		if order == 0 && p.topology.PrefersFixedSets {
+			order = countShared(best) - countShared(node)
+		}
+		if order < 0 || order == 0 && hashPlacement(id, node.ID) < hashPlacement(id, best.ID) {
 			best, overlap = node, count
 		}
 	}
 	return best, overlap
 }
 
-// hashPlacement breaks ties differently for each shard, so that a failed node's
-// leaderships and rebuilds spread over many nodes.
+// hashPlacement breaks the remaining ties differently for each shard.
 func hashPlacement(id shard.ID, node shard.NodeID) uint64 {
 	return xxhash.Sum64(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), uint64(id)<<32|uint64(node)))
 }

@@ -94,6 +94,20 @@ func TestPlannerBalancesReplicasLeadersAndZones(t *testing.T) {
 	requireBalanced(t, planUntilStable(t, topology, dead), dead)
 }
 
+func TestInitialReplicasFormFixedTriples(t *testing.T) {
+	for _, nodeCount := range []int{6, 9, 24} {
+		topology := buildTestTopology(nodeCount, shard.Layout{AccountShardCount: 2 * nodeCount, GroupShardCount: 4 * nodeCount})
+		requireBalanced(t, topology, nil)
+		triples := map[string]bool{}
+		for _, targets := range planUntilStable(t, topology, nil).Targets {
+			triples[fmt.Sprint(slices.Sorted(slices.Values(targets)))] = true
+		}
+		if len(triples) != nodeCount/3 {
+			t.Errorf("%d nodes form %d triples, expected %d", nodeCount, len(triples), nodeCount/3)
+		}
+	}
+}
+
 func BenchmarkPlanMoves(b *testing.B) {
 	for _, nodeCount := range []int{100, 1000} {
 		b.Run(fmt.Sprint("nodes=", nodeCount), func(b *testing.B) {

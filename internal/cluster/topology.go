@@ -33,6 +33,8 @@ type Topology struct {
 	Targets map[shard.ID][]shard.NodeID `json:"targets"`
 	// Founders are the initial members, from which the first Targets follow.
 	Founders []founder `json:"founders"`
+	// PrefersFixedSets is false in a cluster of format version 1, whose founders must derive the same first Targets as then.
+	PrefersFixedSets bool `json:"prefers_fixed_sets,omitempty"`
 	// Origin identifies the backup from which the founders were restored, if any.
 	Origin string `json:"origin,omitempty"`
 }
@@ -43,7 +45,7 @@ type founder struct {
 }
 
 func createTopology(config *Config, replicaIDs map[shard.NodeID]rafthost.ReplicaID) *Topology {
-	t := &Topology{ClusterID: rand.Uint64() | 1, Layout: config.Layout, ReplicationFactor: config.ReplicationFactor}
+	t := &Topology{ClusterID: rand.Uint64() | 1, Layout: config.Layout, ReplicationFactor: config.ReplicationFactor, PrefersFixedSets: true}
 	for _, member := range config.InitialMembers {
 		t.Founders = append(t.Founders, founder{member, replicaIDs[member.ID]})
 	}
