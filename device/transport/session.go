@@ -104,6 +104,7 @@ func (s *Session) buildAuthentication(conn *connection) *korvelv1.Request {
 			DeviceKey:            s.getPublicKey(),
 			Signature:            ed25519.Sign(s.key, korvelv1.BuildAuthenticationMessage(conn.hello.Challenge, s.user)),
 			AcceptsHomeAddresses: len(s.client.config.Addresses) > 1 && s.client.countSessions() == 1,
+			ReadsDeposits:        true,
 		},
 	}}
 }

@@ -137,7 +137,9 @@ func (e *editor) enrolDevice(command *accountpb.Enrol) error {
 		e.Organization = command.Organization
 	}
 	e.revokeAllDevices()
-	e.activateDevice(&korvelv1.Device{Key: key, Name: command.DeviceName, CreatedUnixMs: e.unixMs})
+	e.activateDevice(&korvelv1.Device{
+		Key: key, Name: command.DeviceName, CreatedUnixMs: e.unixMs, ReadsDeposits: e.caller.ReadsDeposits,
+	})
 	e.appendAuditEntry(action, key)
 	e.applyTransition(korvelv1.AccountRecord_INNER_CREATION, command.Creation)
 	return nil
@@ -172,6 +174,7 @@ func (e *editor) requestLink(command *accountpb.RequestLink) error {
 	}
 	e.setRow(tableDevice, key, &accountpb.DeviceRow{Device: &korvelv1.Device{
 		Key: key, Name: command.DeviceName, State: korvelv1.Device_LINKING, CreatedUnixMs: e.unixMs, KeyPackage: command.KeyPackage,
+		ReadsDeposits: e.caller.ReadsDeposits,
 	}})
 	e.LinkingKeys, e.isModified = append(e.LinkingKeys, key), true
 	e.scheduleExpiry(e.unixMs+linkRequestLifetime.Milliseconds(), &accountpb.Expiry{LinkingKey: key})

@@ -1,9 +1,10 @@
 package account
 
 import (
+	"slices"
 	"time"
 
-	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/account/accountpb"
 	"korvel.example/korvel/internal/shard"
 )
 
@@ -11,17 +12,28 @@ import (
 const lastSeenResolution = time.Minute
 
 // AdvancesLastSeen reports whether an authentication is worth recording.
-func AdvancesLastSeen(reader shard.Reader, authentication *servicepb.Actor) bool {
+func AdvancesLastSeen(reader shard.Reader, authentication *accountpb.Authentication) bool {
 	device := getDevice(reader, authentication.User, authentication.DeviceKey).GetDevice()
-	return device != nil &&
+	if device == nil {
+		return false
+	}
+	return authentication.ReadsDeposits && !device.ReadsDeposits ||
 		authentication.UnixMs-max(device.LastSeenUnixMs, device.CreatedUnixMs) >= lastSeenResolution.Milliseconds()
 }
 
-func (t *transaction) recordAuthentications(authentications []*servicepb.Actor) {
+func (t *transaction) recordAuthentications(authentications []*accountpb.Authentication) {
 	for _, authentication := range authentications {
 		if row := getDevice(t.store, authentication.User, authentication.DeviceKey); row != nil {
 			row.Device.LastSeenUnixMs = authentication.UnixMs
+			row.Device.ReadsDeposits = row.Device.ReadsDeposits || authentication.ReadsDeposits
 			t.store.Set(tableDevice.buildUserKey(authentication.User, authentication.DeviceKey), encodeRow(row))
 		}
 	}
+}
+
+// IsUpgradePending reports that an account of format version 1 has active devices, none of which reads
+// deposits. Later accounts, which store an organization, cannot use this to escape the sealed-time budget.
+func IsUpgradePending(reader shard.Reader, user string, state *accountpb.Account) bool {
+	readsDeposits := func(key []byte) bool { return getDevice(reader, user, key).GetDevice().GetReadsDeposits() }
+	return len(state.GetActiveKeys()) > 0 && state.Organization == "" && !slices.ContainsFunc(state.ActiveKeys, readsDeposits)
 }

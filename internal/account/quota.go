@@ -108,6 +108,16 @@ func (t *transaction) chargeCreation(joins []*servicepb.PrepareJoin, defaults *s
 	return t.editAccount(joins[0].Attempt.User).chargeMemberships(CreationCost, joins[0].Attempt.GroupId, defaults)
 }
 
+// refillQuotas returns what a revoked device may have spent, at most once in a quotaPeriod.
+func (e *editor) refillQuotas() {
+	row, bytes, memberships := e.loadQuota(nil)
+	sinceRefill := time.UnixMilli(e.unixMs).Sub(time.UnixMilli(row.RefilledUnixMs)).Abs()
+	if sinceRefill >= quotaPeriod && bytes.getRefillTime()+memberships.getRefillTime() > 0 {
+		row.BytesFullUnixNs, row.MembershipsFullUnixNs, row.RefilledUnixMs = 0, 0, e.unixMs
+		e.setRow(tableQuota, nil, row)
+	}
+}
+
 // setQuota fills the bucket of each limit that request sets.
 func (e *editor) setQuota(request *servicepb.SetQuotaRequest, defaults *servicepb.Quota) error {
 	if err := checkAccountExists(e.Account, e.user); err != nil {

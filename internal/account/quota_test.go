@@ -55,6 +55,18 @@ func TestBytesAreChargedUpToTheQuota(t *testing.T) {
 	f.requireCode(f.chargeQuota(&servicepb.ChargeRequest{ByteCount: 1}), korvelv1.Error_DEVICE_REVOKED)
 }
 
+func TestRevocationRefillsTheQuotasOnceADay(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess(f.chargeMemberships(100, "thief"))
+	f.requireSuccess(f.chargeQuota(&servicepb.ChargeRequest{ByteCount: 1000}))
+	f.revokeDevice("phone")
+	f.requireSuccess(f.chargeMemberships(100, "owner"))
+	result := f.requireSuccess(f.chargeQuota(&servicepb.ChargeRequest{ByteCount: 1000}))
+	requireEqual(t, "charged byte count", result.Charge.ChargedByteCount, 1000)
+	f.revokeDevice("tablet")
+	f.requireCode(f.chargeMemberships(1, "excess"), korvelv1.Error_QUOTA_EXCEEDED)
+}
+
 // inviteUser completes an invitation by inviter, without the fixture's copy of the store.
 func (f *fixture) inviteUser(inviter string, groupIndex int) *Result {
 	join := buildJoin(groupIndex, 0, lastResortRef, 0)

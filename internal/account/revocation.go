@@ -52,6 +52,7 @@ func (e *editor) recordRevocation(row *accountpb.DeviceRow) {
 	e.deleteRow(tableGenerations, key)
 	e.ActiveKeys, e.LinkingKeys = excludeKey(e.ActiveKeys, key), excludeKey(e.LinkingKeys, key)
 	e.voidKeyPackages()
+	e.refillQuotas()
 	e.Revocations = append(e.Revocations, &korvelv1.RevocationStatus{RevocationCount: e.RevocationCount, DeviceKey: key, ReportedUnixMs: e.unixMs})
 
 	state := e.editShardState()

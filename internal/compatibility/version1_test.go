@@ -36,7 +36,8 @@ const (
 	// testTimeout only ends a test that is stuck.
 	testTimeout = 150 * time.Second
 	// evictionDelay keeps the stored revocation pending, whatever the age of the archive.
-	evictionDelay = 200 * 365 * 24 * time.Hour
+	evictionDelay  = 200 * 365 * 24 * time.Hour
+	siblingTimeout = 100 * time.Millisecond
 )
 
 func TestMain(m *testing.M) {
@@ -83,6 +84,7 @@ func startArchive(t *testing.T, path string, segmentAge time.Duration) *archive 
 	options := localcluster.Options{NodeCount: 1, Directory: a.directory, Configure: func(config *node.Config) {
 		config.Cluster.AccountShards, config.Cluster.GroupShards = 2, 2
 		config.Service.EvictionDelay.Duration = evictionDelay
+		config.Service.SiblingTimeout.Duration = siblingTimeout
 		config.Storage.SegmentAge.Duration = segmentAge
 	}}
 	a.cluster, err = localcluster.Start(ctx, options)
@@ -216,6 +218,24 @@ func TestVersion1DataIsRestoredAfterTheUpgrade(t *testing.T) {
 	a.requireDone(status, 3)
 	a.requireDone(a.fetchRevocation("ama-laptop"), 3)
 	a.requireDone(a.fetchRevocation("kofi-laptop"), 2)
+}
+
+// Ama's phone has not connected since the upgrade, so it may be unable to read deposits.
+func TestWaitingSenderDoesNotEvictAVersion1Device(t *testing.T) {
+	a := startArchive(t, "testdata/version1.zip", 0)
+	yaw := a.openDevice("yaw-desktop")
+	a.requireNoError(yaw.Sync(a.ctx))
+	for !a.fetchRevocation("ama-laptop").Sealed {
+		time.Sleep(10 * time.Millisecond)
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, 30*siblingTimeout)
+	defer cancel()
+	if _, err := yaw.Send(ctx, a.listGroups()[0], []byte("sealed")); err == nil || ctx.Err() == nil {
+		t.Fatalf("Send returned %v, expected it to wait until its deadline", err)
+	}
+	status, err := a.openDevice("ama-phone").WatchRevocation(a.ctx, a.getDeviceID("ama-laptop"), nil)
+	a.requireNoError(err)
+	a.requireDone(status, 3)
 }
 
 func verifyVersion1Data(t *testing.T, a *archive) {

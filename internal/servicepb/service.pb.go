@@ -31,6 +31,8 @@ const (
 	ExpediteResponse_UNDECIDED  ExpediteResponse_Verdict = 0
 	ExpediteResponse_REFRESHING ExpediteResponse_Verdict = 1
 	ExpediteResponse_EVICT      ExpediteResponse_Verdict = 2
+	// An eviction would cost every device its messages, so only the eviction delay applies.
+	ExpediteResponse_UPGRADE_PENDING ExpediteResponse_Verdict = 3
 )
 
 // Enum value maps for ExpediteResponse_Verdict.
@@ -39,11 +41,13 @@ var (
 		0: "UNDECIDED",
 		1: "REFRESHING",
 		2: "EVICT",
+		3: "UPGRADE_PENDING",
 	}
 	ExpediteResponse_Verdict_value = map[string]int32{
-		"UNDECIDED":  0,
-		"REFRESHING": 1,
-		"EVICT":      2,
+		"UNDECIDED":       0,
+		"REFRESHING":      1,
+		"EVICT":           2,
+		"UPGRADE_PENDING": 3,
 	}
 )
 
@@ -86,7 +90,9 @@ type Caller struct {
 	// That of the administrator, or of a user who claims a KeyPackage. Empty for the service itself.
 	Organization string `protobuf:"bytes,10,opt,name=organization,proto3" json:"organization,omitempty"`
 	// The request waited so long in the gateway that the device has probably advanced beyond its cursor.
-	IsDelayed     bool `protobuf:"varint,15,opt,name=is_delayed,json=isDelayed,proto3" json:"is_delayed,omitempty"`
+	IsDelayed bool `protobuf:"varint,15,opt,name=is_delayed,json=isDelayed,proto3" json:"is_delayed,omitempty"`
+	// As in AuthenticateRequest.
+	ReadsDeposits bool `protobuf:"varint,14,opt,name=reads_deposits,json=readsDeposits,proto3" json:"reads_deposits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +165,13 @@ func (x *Caller) GetOrganization() string {
 func (x *Caller) GetIsDelayed() bool {
 	if x != nil {
 		return x.IsDelayed
+	}
+	return false
+}
+
+func (x *Caller) GetReadsDeposits() bool {
+	if x != nil {
+		return x.ReadsDeposits
 	}
 	return false
 }
@@ -1585,7 +1598,7 @@ var File_internal_servicepb_service_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\n" +
-	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1einternal/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xcf\x01\n" +
+	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1einternal/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xf6\x01\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -1595,7 +1608,8 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\forganization\x18\n" +
 	" \x01(\tR\forganization\x12\x1d\n" +
 	"\n" +
-	"is_delayed\x18\x0f \x01(\bR\tisDelayed\"m\n" +
+	"is_delayed\x18\x0f \x01(\bR\tisDelayed\x12%\n" +
+	"\x0ereads_deposits\x18\x0e \x01(\bR\rreadsDeposits\"m\n" +
 	"\rDeviceRequest\x12.\n" +
 	"\x06caller\x18\x01 \x01(\v2\x16.korvel.service.CallerR\x06caller\x12,\n" +
 	"\arequest\x18\x02 \x01(\v2\x12.korvel.v1.RequestR\arequest\"s\n" +
@@ -1648,14 +1662,15 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x12!\n" +
 	"\favailable_ms\x18\x03 \x01(\x03R\vavailableMs\x12\x1b\n" +
-	"\twaited_ms\x18\x04 \x01(\x03R\bwaitedMs\"\x8d\x01\n" +
+	"\twaited_ms\x18\x04 \x01(\x03R\bwaitedMs\"\xa2\x01\n" +
 	"\x10ExpediteResponse\x12D\n" +
-	"\bverdicts\x18\x01 \x03(\x0e2(.korvel.service.ExpediteResponse.VerdictR\bverdicts\"3\n" +
+	"\bverdicts\x18\x01 \x03(\x0e2(.korvel.service.ExpediteResponse.VerdictR\bverdicts\"H\n" +
 	"\aVerdict\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"REFRESHING\x10\x01\x12\t\n" +
-	"\x05EVICT\x10\x02\"\xe8\x01\n" +
+	"\x05EVICT\x10\x02\x12\x13\n" +
+	"\x0fUPGRADE_PENDING\x10\x03\"\xe8\x01\n" +
 	"\n" +
 	"GroupEvent\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12+\n" +

@@ -870,8 +870,10 @@ type QuotaRow struct {
 	BytesFullUnixNs       int64    `protobuf:"varint,3,opt,name=bytes_full_unix_ns,json=bytesFullUnixNs,proto3" json:"bytes_full_unix_ns,omitempty"`
 	MembershipsFullUnixNs int64    `protobuf:"varint,4,opt,name=memberships_full_unix_ns,json=membershipsFullUnixNs,proto3" json:"memberships_full_unix_ns,omitempty"`
 	RecentChargeIds       [][]byte `protobuf:"bytes,5,rep,name=recent_charge_ids,json=recentChargeIds,proto3" json:"recent_charge_ids,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// When a revocation last refilled both quotas.
+	RefilledUnixMs int64 `protobuf:"varint,6,opt,name=refilled_unix_ms,json=refilledUnixMs,proto3" json:"refilled_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *QuotaRow) Reset() {
@@ -937,6 +939,13 @@ func (x *QuotaRow) GetRecentChargeIds() [][]byte {
 		return x.RecentChargeIds
 	}
 	return nil
+}
+
+func (x *QuotaRow) GetRefilledUnixMs() int64 {
+	if x != nil {
+		return x.RefilledUnixMs
+	}
+	return 0
 }
 
 type KeyPackageRow struct {
@@ -2263,7 +2272,7 @@ func (x *RecordUndo) GetRemovedUserCount() uint32 {
 
 type Authentications struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []*servicepb.Actor     `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries       []*Authentication      `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2298,11 +2307,79 @@ func (*Authentications) Descriptor() ([]byte, []int) {
 	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{24}
 }
 
-func (x *Authentications) GetEntries() []*servicepb.Actor {
+func (x *Authentications) GetEntries() []*Authentication {
 	if x != nil {
 		return x.Entries
 	}
 	return nil
+}
+
+type Authentication struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	DeviceKey     []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	ReadsDeposits bool                   `protobuf:"varint,4,opt,name=reads_deposits,json=readsDeposits,proto3" json:"reads_deposits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Authentication) Reset() {
+	*x = Authentication{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Authentication) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Authentication) ProtoMessage() {}
+
+func (x *Authentication) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Authentication.ProtoReflect.Descriptor instead.
+func (*Authentication) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Authentication) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Authentication) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *Authentication) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Authentication) GetReadsDeposits() bool {
+	if x != nil {
+		return x.ReadsDeposits
+	}
+	return false
 }
 
 type ExpireRows struct {
@@ -2313,7 +2390,7 @@ type ExpireRows struct {
 
 func (x *ExpireRows) Reset() {
 	*x = ExpireRows{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2402,7 @@ func (x *ExpireRows) String() string {
 func (*ExpireRows) ProtoMessage() {}
 
 func (x *ExpireRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2415,7 @@ func (x *ExpireRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRows.ProtoReflect.Descriptor instead.
 func (*ExpireRows) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{25}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{26}
 }
 
 type IndexAccounts struct {
@@ -2349,7 +2426,7 @@ type IndexAccounts struct {
 
 func (x *IndexAccounts) Reset() {
 	*x = IndexAccounts{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2438,7 @@ func (x *IndexAccounts) String() string {
 func (*IndexAccounts) ProtoMessage() {}
 
 func (x *IndexAccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2451,7 @@ func (x *IndexAccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexAccounts.ProtoReflect.Descriptor instead.
 func (*IndexAccounts) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{26}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{27}
 }
 
 // Replay is a ledger entry: a command, and the state in which it left the account of user.
@@ -2391,7 +2468,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2480,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2493,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{27}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Replay) GetUser() string {
@@ -2450,7 +2527,7 @@ type SealProgress_Shard struct {
 
 func (x *SealProgress_Shard) Reset() {
 	*x = SealProgress_Shard{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2539,7 @@ func (x *SealProgress_Shard) String() string {
 func (*SealProgress_Shard) ProtoMessage() {}
 
 func (x *SealProgress_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2579,7 @@ type Upload_Entry struct {
 
 func (x *Upload_Entry) Reset() {
 	*x = Upload_Entry{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2591,7 @@ func (x *Upload_Entry) String() string {
 func (*Upload_Entry) ProtoMessage() {}
 
 func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2625,7 @@ var File_internal_account_accountpb_account_proto protoreflect.FileDescriptor
 
 const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
-	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a#internal/servicepb/change_log.proto\x1a\"internal/servicepb/directory.proto\x1a\x1einternal/servicepb/quota.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\"\xb9\x02\n" +
+	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a\"internal/servicepb/directory.proto\x1a\x1einternal/servicepb/quota.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\"\xb9\x02\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
@@ -2635,13 +2712,14 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x04join\x18\x01 \x01(\v2\x1b.korvel.service.PrepareJoinR\x04join\x12/\n" +
 	"\x13membership_sequence\x18\x02 \x01(\x04R\x12membershipSequence\x12\x1f\n" +
 	"\vslot_holder\x18\x03 \x01(\tR\n" +
-	"slotHolder\"\xf0\x01\n" +
+	"slotHolder\"\x9a\x02\n" +
 	"\bQuotaRow\x12\"\n" +
 	"\rbytes_per_day\x18\x01 \x01(\x04R\vbytesPerDay\x12.\n" +
 	"\x13memberships_per_day\x18\x02 \x01(\x04R\x11membershipsPerDay\x12+\n" +
 	"\x12bytes_full_unix_ns\x18\x03 \x01(\x03R\x0fbytesFullUnixNs\x127\n" +
 	"\x18memberships_full_unix_ns\x18\x04 \x01(\x03R\x15membershipsFullUnixNs\x12*\n" +
-	"\x11recent_charge_ids\x18\x05 \x03(\fR\x0frecentChargeIds\"\xfe\x01\n" +
+	"\x11recent_charge_ids\x18\x05 \x03(\fR\x0frecentChargeIds\x12(\n" +
+	"\x10refilled_unix_ms\x18\x06 \x01(\x03R\x0erefilledUnixMs\"\xfe\x01\n" +
 	"\rKeyPackageRow\x12\x1f\n" +
 	"\vkey_package\x18\x01 \x01(\fR\n" +
 	"keyPackage\x12\x1f\n" +
@@ -2752,9 +2830,15 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12,\n" +
-	"\x12removed_user_count\x18\x03 \x01(\rR\x10removedUserCount\"B\n" +
-	"\x0fAuthentications\x12/\n" +
-	"\aentries\x18\x01 \x03(\v2\x15.korvel.service.ActorR\aentries\"\f\n" +
+	"\x12removed_user_count\x18\x03 \x01(\rR\x10removedUserCount\"K\n" +
+	"\x0fAuthentications\x128\n" +
+	"\aentries\x18\x01 \x03(\v2\x1e.korvel.account.AuthenticationR\aentries\"\x83\x01\n" +
+	"\x0eAuthentication\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12%\n" +
+	"\x0ereads_deposits\x18\x04 \x01(\bR\rreadsDeposits\"\f\n" +
 	"\n" +
 	"ExpireRows\"\x0f\n" +
 	"\rIndexAccounts\"\x82\x01\n" +
@@ -2775,7 +2859,7 @@ func file_internal_account_accountpb_account_proto_rawDescGZIP() []byte {
 	return file_internal_account_accountpb_account_proto_rawDescData
 }
 
-var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*ShardState)(nil),                   // 0: korvel.account.ShardState
 	(*Account)(nil),                      // 1: korvel.account.Account
@@ -2802,77 +2886,77 @@ var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*RecordEviction)(nil),               // 22: korvel.account.RecordEviction
 	(*RecordUndo)(nil),                   // 23: korvel.account.RecordUndo
 	(*Authentications)(nil),              // 24: korvel.account.Authentications
-	(*ExpireRows)(nil),                   // 25: korvel.account.ExpireRows
-	(*IndexAccounts)(nil),                // 26: korvel.account.IndexAccounts
-	(*Replay)(nil),                       // 27: korvel.account.Replay
-	(*SealProgress_Shard)(nil),           // 28: korvel.account.SealProgress.Shard
-	(*Upload_Entry)(nil),                 // 29: korvel.account.Upload.Entry
-	(*servicepb.Binding)(nil),            // 30: korvel.service.Binding
-	(*v1.RevocationStatus)(nil),          // 31: korvel.v1.RevocationStatus
-	(*v1.Device)(nil),                    // 32: korvel.v1.Device
-	(*v1.Membership)(nil),                // 33: korvel.v1.Membership
-	(*servicepb.PrepareJoin)(nil),        // 34: korvel.service.PrepareJoin
-	(*servicepb.JoinAttempt)(nil),        // 35: korvel.service.JoinAttempt
-	(*servicepb.Caller)(nil),             // 36: korvel.service.Caller
-	(*servicepb.Quota)(nil),              // 37: korvel.service.Quota
-	(*servicepb.VerifiedSignIn)(nil),     // 38: korvel.service.VerifiedSignIn
-	(*v1.InnerMessageRequest)(nil),       // 39: korvel.v1.InnerMessageRequest
-	(*v1.ReserveGenerationsRequest)(nil), // 40: korvel.v1.ReserveGenerationsRequest
-	(*v1.ClaimKeyPackageRequest)(nil),    // 41: korvel.v1.ClaimKeyPackageRequest
-	(*servicepb.PrepareJoinRequest)(nil), // 42: korvel.service.PrepareJoinRequest
-	(*servicepb.MembershipReports)(nil),  // 43: korvel.service.MembershipReports
-	(*servicepb.RestoreStep)(nil),        // 44: korvel.service.RestoreStep
-	(*servicepb.ChargeRequest)(nil),      // 45: korvel.service.ChargeRequest
-	(*servicepb.SetQuotaRequest)(nil),    // 46: korvel.service.SetQuotaRequest
-	(*v1.GetLinkResponse)(nil),           // 47: korvel.v1.GetLinkResponse
-	(*servicepb.Actor)(nil),              // 48: korvel.service.Actor
+	(*Authentication)(nil),               // 25: korvel.account.Authentication
+	(*ExpireRows)(nil),                   // 26: korvel.account.ExpireRows
+	(*IndexAccounts)(nil),                // 27: korvel.account.IndexAccounts
+	(*Replay)(nil),                       // 28: korvel.account.Replay
+	(*SealProgress_Shard)(nil),           // 29: korvel.account.SealProgress.Shard
+	(*Upload_Entry)(nil),                 // 30: korvel.account.Upload.Entry
+	(*servicepb.Binding)(nil),            // 31: korvel.service.Binding
+	(*v1.RevocationStatus)(nil),          // 32: korvel.v1.RevocationStatus
+	(*v1.Device)(nil),                    // 33: korvel.v1.Device
+	(*v1.Membership)(nil),                // 34: korvel.v1.Membership
+	(*servicepb.PrepareJoin)(nil),        // 35: korvel.service.PrepareJoin
+	(*servicepb.JoinAttempt)(nil),        // 36: korvel.service.JoinAttempt
+	(*servicepb.Caller)(nil),             // 37: korvel.service.Caller
+	(*servicepb.Quota)(nil),              // 38: korvel.service.Quota
+	(*servicepb.VerifiedSignIn)(nil),     // 39: korvel.service.VerifiedSignIn
+	(*v1.InnerMessageRequest)(nil),       // 40: korvel.v1.InnerMessageRequest
+	(*v1.ReserveGenerationsRequest)(nil), // 41: korvel.v1.ReserveGenerationsRequest
+	(*v1.ClaimKeyPackageRequest)(nil),    // 42: korvel.v1.ClaimKeyPackageRequest
+	(*servicepb.PrepareJoinRequest)(nil), // 43: korvel.service.PrepareJoinRequest
+	(*servicepb.MembershipReports)(nil),  // 44: korvel.service.MembershipReports
+	(*servicepb.RestoreStep)(nil),        // 45: korvel.service.RestoreStep
+	(*servicepb.ChargeRequest)(nil),      // 46: korvel.service.ChargeRequest
+	(*servicepb.SetQuotaRequest)(nil),    // 47: korvel.service.SetQuotaRequest
+	(*v1.GetLinkResponse)(nil),           // 48: korvel.v1.GetLinkResponse
 }
 var file_internal_account_accountpb_account_proto_depIdxs = []int32{
-	30, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
+	31, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
 	3,  // 1: korvel.account.Account.leaves:type_name -> korvel.account.Bucket
 	3,  // 2: korvel.account.Account.intents:type_name -> korvel.account.Bucket
-	31, // 3: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
+	32, // 3: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
 	2,  // 4: korvel.account.Account.seals:type_name -> korvel.account.SealProgress
-	28, // 5: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
-	32, // 6: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
-	31, // 7: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
-	33, // 8: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
-	34, // 9: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
-	35, // 10: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
+	29, // 5: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
+	33, // 6: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
+	32, // 7: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
+	34, // 8: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
+	35, // 9: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
+	36, // 10: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
 	7,  // 11: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
-	36, // 12: korvel.account.Command.caller:type_name -> korvel.service.Caller
-	37, // 13: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
-	38, // 14: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
+	37, // 12: korvel.account.Command.caller:type_name -> korvel.service.Caller
+	38, // 13: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
+	39, // 14: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
 	14, // 15: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
 	15, // 16: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
 	13, // 17: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
-	39, // 18: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	40, // 18: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
 	16, // 19: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
 	17, // 20: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
-	40, // 21: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	41, // 21: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
 	18, // 22: korvel.account.Command.upload:type_name -> korvel.account.Upload
-	41, // 23: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
-	42, // 24: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
-	43, // 25: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
+	42, // 23: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
+	43, // 24: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
+	44, // 25: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
 	19, // 26: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
 	22, // 27: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
-	25, // 28: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
+	26, // 28: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
 	21, // 29: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
-	44, // 30: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
-	27, // 31: korvel.account.Command.replay:type_name -> korvel.account.Replay
+	45, // 30: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
+	28, // 31: korvel.account.Command.replay:type_name -> korvel.account.Replay
 	2,  // 32: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
-	45, // 33: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
-	46, // 34: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
-	26, // 35: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
+	46, // 33: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
+	47, // 34: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
+	27, // 35: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
 	23, // 36: korvel.account.Command.record_undo:type_name -> korvel.account.RecordUndo
 	24, // 37: korvel.account.Command.record_authentications:type_name -> korvel.account.Authentications
 	5,  // 38: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	47, // 39: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	48, // 39: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
 	13, // 40: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
 	13, // 41: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	29, // 42: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	30, // 42: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
 	20, // 43: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	48, // 44: korvel.account.Authentications.entries:type_name -> korvel.service.Actor
+	25, // 44: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
 	12, // 45: korvel.account.Replay.command:type_name -> korvel.account.Command
 	1,  // 46: korvel.account.Replay.outcome:type_name -> korvel.account.Account
 	10, // 47: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
@@ -2920,7 +3004,7 @@ func file_internal_account_accountpb_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_account_accountpb_account_proto_rawDesc), len(file_internal_account_accountpb_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

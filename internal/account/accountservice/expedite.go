@@ -45,15 +45,22 @@ func (s *service) expediteRefreshes(ctx context.Context, request *servicepb.Expe
 	var decisions sync.WaitGroup
 	defer decisions.Wait()
 	for index, user := range request.Users {
+		var isUpgradePending bool
 		state, err := readThrough(s.replica.View, func(reader shard.Reader) (*accountpb.Account, error) {
-			return account.GetAccount(reader, user), nil
+			state := account.GetAccount(reader, user)
+			isUpgradePending = account.IsUpgradePending(reader, user, state)
+			return state, nil
 		})
 		if err != nil {
 			return nil, err
 		}
 		leader.publisher.enqueueUrgentGroup(user, state, request.GroupId)
 		decisions.Go(func() {
-			response.Verdicts[index] = leader.reconciler.decideVerdict(ctx, user, state, request)
+			verdict := leader.reconciler.decideVerdict(ctx, user, state, request)
+			if isUpgradePending && verdict != servicepb.ExpediteResponse_REFRESHING {
+				verdict = servicepb.ExpediteResponse_UPGRADE_PENDING
+			}
+			response.Verdicts[index] = verdict
 		})
 	}
 	return response, nil

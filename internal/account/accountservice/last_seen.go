@@ -20,19 +20,20 @@ const maxBufferedAuthentications = 2048
 // authenticationBuffer holds the authentications since the last sweep.
 type authenticationBuffer struct {
 	mutex   sync.Mutex
-	entries []*servicepb.Actor
+	entries []*accountpb.Authentication
 }
 
 func (b *authenticationBuffer) addCaller(caller *servicepb.Caller) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if len(b.entries) < maxBufferedAuthentications {
-		entry := &servicepb.Actor{User: caller.User, DeviceKey: caller.DeviceKey, UnixMs: time.Now().UnixMilli()}
-		b.entries = append(b.entries, entry)
+		b.entries = append(b.entries, &accountpb.Authentication{
+			User: caller.User, DeviceKey: caller.DeviceKey, UnixMs: time.Now().UnixMilli(), ReadsDeposits: caller.ReadsDeposits,
+		})
 	}
 }
 
-func (b *authenticationBuffer) takeEntries() (entries []*servicepb.Actor) {
+func (b *authenticationBuffer) takeEntries() (entries []*accountpb.Authentication) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	entries, b.entries = b.entries, nil
@@ -40,8 +41,8 @@ func (b *authenticationBuffer) takeEntries() (entries []*servicepb.Actor) {
 }
 
 func (s *service) recordAuthentications(ctx context.Context) error {
-	entries, err := readThrough(s.replica.ViewSnapshot, func(reader shard.Reader) ([]*servicepb.Actor, error) {
-		return slices.DeleteFunc(s.authentications.takeEntries(), func(entry *servicepb.Actor) bool {
+	entries, err := readThrough(s.replica.ViewSnapshot, func(reader shard.Reader) ([]*accountpb.Authentication, error) {
+		return slices.DeleteFunc(s.authentications.takeEntries(), func(entry *accountpb.Authentication) bool {
 			return !account.AdvancesLastSeen(reader, entry)
 		}), nil
 	})

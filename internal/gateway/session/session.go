@@ -31,6 +31,8 @@ type Session struct {
 	Owner     Owner
 	User      string
 	DeviceKey []byte
+	// ReadsDeposits is the field of the AuthenticateRequest.
+	ReadsDeposits bool
 
 	lease        *lease
 	endCause     atomic.Pointer[korvelv1.Error]
@@ -112,7 +114,9 @@ func (s *Session) ReleaseWaiters() {
 
 // BuildCaller returns the identity with which the requests of s reach a shard.
 func (s *Session) BuildCaller() *servicepb.Caller {
-	return &servicepb.Caller{User: s.User, DeviceKey: s.DeviceKey, RevocationCount: s.revocationCount.Load()}
+	return &servicepb.Caller{
+		User: s.User, DeviceKey: s.DeviceKey, RevocationCount: s.revocationCount.Load(), ReadsDeposits: s.ReadsDeposits,
+	}
 }
 
 // GetAccountShard returns the shard of the user's account.

@@ -123,7 +123,10 @@ func (c *call) expediteRefreshes(destination shard.ID, users []string, mayEvict 
 	verdicts := make([]servicepb.ExpediteResponse_Verdict, len(users))
 	copy(verdicts, response.GetVerdicts())
 	for index, user := range users {
-		if mayEvict && (verdicts[index] == servicepb.ExpediteResponse_EVICT || c.chargeSealBudget(user)) {
+		if !mayEvict || verdicts[index] == servicepb.ExpediteResponse_UPGRADE_PENDING {
+			continue
+		}
+		if verdicts[index] == servicepb.ExpediteResponse_EVICT || c.chargeSealBudget(user) {
 			if err := c.evictStaleLeaf(user); err != nil { // The next inquiry repeats it.
 				c.config.Logger.Debug("early eviction not proposed", "shard", c.replica.ShardID(), "error", err)
 			}

@@ -54,6 +54,7 @@ func (m *Device) CloneVT() *Device {
 	r.RevocationCount = m.RevocationCount
 	r.LastSeenUnixMs = m.LastSeenUnixMs
 	r.Connected = m.Connected
+	r.ReadsDeposits = m.ReadsDeposits
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -807,6 +808,16 @@ func (m *Device) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadsDeposits {
+		i--
+		if m.ReadsDeposits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Connected {
 		i--
@@ -2441,6 +2452,9 @@ func (m *Device) SizeVT() (n int) {
 	if m.Connected {
 		n += 2
 	}
+	if m.ReadsDeposits {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3401,6 +3415,26 @@ func (m *Device) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Connected = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsDeposits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsDeposits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

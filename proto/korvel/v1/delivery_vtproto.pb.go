@@ -224,6 +224,7 @@ func (m *AuthenticateRequest) CloneVT() *AuthenticateRequest {
 	r.User = m.User
 	r.NotificationsOnly = m.NotificationsOnly
 	r.AcceptsHomeAddresses = m.AcceptsHomeAddresses
+	r.ReadsDeposits = m.ReadsDeposits
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1321,6 +1322,16 @@ func (m *AuthenticateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadsDeposits {
+		i--
+		if m.ReadsDeposits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.AcceptsHomeAddresses {
 		i--
@@ -2914,6 +2925,9 @@ func (m *AuthenticateRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.AcceptsHomeAddresses {
+		n += 2
+	}
+	if m.ReadsDeposits {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4921,6 +4935,26 @@ func (m *AuthenticateRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsHomeAddresses = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsDeposits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsDeposits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
