@@ -16,7 +16,8 @@ import (
 
 func newPopulateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "populate WORKLOAD.toml", Short: "Write a new data node's shards of a derived population", Args: cobra.ExactArgs(1),
+		Use: "populate WORKLOAD.toml", Short: "Write a new data node's shards of a derived population",
+		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
 	configPath := flags.String("config", "/etc/korvel/node.toml", "configuration `file` of the node")

@@ -39,7 +39,9 @@ func (a *Admitter) ImportAccount(store shard.Store, source *Import) error {
 	t.indexAccounts()
 	e := t.editAccount(caller.User)
 	creation.LeafKeys = creation.LeafKeys[:1] // The other devices are activated below (I1).
-	enrolment := &accountpb.Enrol{DeviceName: source.Devices[0].Name, Creation: creation, Organization: source.SignIn.Organization}
+	enrolment := &accountpb.Enrol{
+		DeviceName: source.Devices[0].Name, Creation: creation, Organization: source.SignIn.Organization,
+	}
 	if err := e.enrolDevice(enrolment); err != nil {
 		return err
 	}

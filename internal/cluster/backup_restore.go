@@ -67,7 +67,9 @@ func RestoreNode(ctx context.Context, config Config, source *backup.Backup, opti
 
 // ImportNode is RestoreNode for shards without segments whose rows readRows computes. Nodes with equal
 // origins must get equal rows.
-func ImportNode(ctx context.Context, config Config, origin string, readRows func(shard.Layout, shard.ID, shard.RowFunc) error) error {
+func ImportNode(
+	ctx context.Context, config Config, origin string, readRows func(shard.Layout, shard.ID, shard.RowFunc) error,
+) error {
 	_, err := config.importShards(ctx, rafthost.Import{
 		Origin: origin, FinishShard: func(shard.ID, shard.Store) {},
 		ReadRows: func(id shard.ID, visit shard.RowFunc) error { return readRows(config.Layout, id, visit) },

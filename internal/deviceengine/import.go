@@ -37,7 +37,8 @@ func Import(config Config, source ImportedAccount) (*Device, error) {
 		return nil, err
 	}
 	return d, d.account.update(func() error {
-		if err := d.account.adoptTransition(source.Creation, &korvelv1.AccountRecord{Credential: source.Credential}); err != nil {
+		record := &korvelv1.AccountRecord{Credential: source.Credential}
+		if err := d.account.adoptTransition(source.Creation, record); err != nil {
 			return err
 		}
 		for _, upload := range source.Uploads {
@@ -54,7 +55,9 @@ func Import(config Config, source ImportedAccount) (*Device, error) {
 }
 
 // ImportGroup adopts the state that buildState returns as that of membership, which must not change afterwards.
-func (d *Device) ImportGroup(ctx context.Context, membership *korvelv1.Membership, buildState func(*mls.Config) *mls.Group) error {
+func (d *Device) ImportGroup(
+	ctx context.Context, membership *korvelv1.Membership, buildState func(*mls.Config) *mls.Group,
+) error {
 	state := buildState(d.mlsConfig)
 	ownLeaf, err := state.OwnLeaf()
 	if err != nil {

@@ -97,7 +97,9 @@ func (p *Population) deriveClient(user int) (*virtualClient, error) {
 		name: p.plan.FormatUserName(user), keyring: virtualclient.NewKeyring(nil), epoch: creation.Epoch,
 		firstDevice: inner.leafKeys[0].SignatureKey.Public,
 	}
-	issued, err := p.issuer.Issue(credential.Credential{User: c.name, Epoch: 1, EpochID: c.epoch.ID(), SigningKey: c.epoch.SigningPublicKey()})
+	issued, err := p.issuer.Issue(credential.Credential{
+		User: c.name, Epoch: 1, EpochID: c.epoch.ID(), SigningKey: c.epoch.SigningPublicKey(),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +107,8 @@ func (p *Population) deriveClient(user int) (*virtualClient, error) {
 	if err := c.keyring.SetCredential(c.epoch.ID(), issued.Marshal()); err != nil {
 		return nil, err
 	}
-	options := virtualclient.KeyPackageOptions{LastResort: true, Lifetime: mls.NewLifetime(p.creationTime, deviceengine.LastResortLifetime)}
+	lifetime := mls.NewLifetime(p.creationTime, deviceengine.LastResortLifetime)
+	options := virtualclient.KeyPackageOptions{LastResort: true, Lifetime: lifetime}
 	if c.lastResort, err = c.keyring.CreateKeyPackages(c.buildGeneration(lastResortGeneration), options); err != nil {
 		return nil, err
 	}
@@ -138,7 +141,8 @@ func (p *Population) DeriveAccount(user int) (*Account, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := virtualclient.KeyPackageOptions{Count: SpareKeyPackageCount, Lifetime: mls.NewLifetime(p.creationTime, mls.DefaultLifetime)}
+	lifetime := mls.NewLifetime(p.creationTime, mls.DefaultLifetime)
+	options := virtualclient.KeyPackageOptions{Count: SpareKeyPackageCount, Lifetime: lifetime}
 	spares, err := client.keyring.Clone().CreateKeyPackages(client.buildGeneration(spareGeneration), options)
 	return &Account{client, p, user, inner, []*virtualclient.KeyPackageBatch{client.lastResort, spares}}, err
 }
@@ -164,7 +168,9 @@ func (a *Account) ImportDevice(offset int, config deviceengine.Config) (*devicee
 		source.Uploads = append(source.Uploads, batch.Upload)
 	}
 	for generation := range p.countGenerations(a.user) {
-		operation := &virtualclient.Operation{EpochID: a.epoch.ID(), Type: virtualclient.OperationLeafNode, Generation: generation}
+		operation := &virtualclient.Operation{
+			EpochID: a.epoch.ID(), Type: virtualclient.OperationLeafNode, Generation: generation,
+		}
 		source.UsedOperations = append(source.UsedOperations, operation)
 	}
 	return deviceengine.Import(config, source)

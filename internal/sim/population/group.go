@@ -33,7 +33,9 @@ func (p *Population) DeriveGroup(planned *plan.Group) (_ *Group, err error) {
 		g.leafKeys[index] = g.clients[index].leafKeys
 	}
 	g.ownerMembership, g.otherMembership = buildMembership(id[:], g.clients[0]), buildMembership(id[:], nil)
-	creation := mls.CreateOptions{Suite: suite, GroupID: id[:], Extensions: p.groupExtensions, EpochSecret: p.deriveSecret("epoch", planned.ID)}
+	creation := mls.CreateOptions{
+		Suite: suite, GroupID: id[:], Extensions: p.groupExtensions, EpochSecret: p.deriveSecret("epoch", planned.ID),
+	}
 	g.assembly = mlsAssembler.StartGroup(treeConfig, creation, memberCount, func(index int) (*mls.LeafNode, []byte) {
 		return g.clients[index].lastResort.KeyPackages[0].Leaf, g.clients[index].encodedLeaf
 	}).(groupAssembly)

@@ -59,7 +59,9 @@ func New(p *plan.Plan, secretsDirectory string) (*Population, error) {
 	}
 	derived := &Population{
 		plan: p, rootSecret: suite.Extract(keys.Issuer.Seed(), encodeParameters(p)),
-		hello:            &korvelv1.Hello{ExternalSenders: group.EncodeExternalSenders(keys.Sender.Public().(ed25519.PublicKey))},
+		hello: &korvelv1.Hello{
+			ExternalSenders: group.EncodeExternalSenders(keys.Sender.Public().(ed25519.PublicKey)),
+		},
 		generationCounts: make([]uint32, len(p.Users)), getGenerations: map[*plan.Organization]func() map[int][]uint32{},
 	}
 	derived.groupExtensions = mls.Extensions{{Type: mls.ExtensionExternalSenders, Data: derived.hello.ExternalSenders}}
@@ -71,10 +73,14 @@ func New(p *plan.Plan, secretsDirectory string) (*Population, error) {
 	}
 	derived.hello.IssuerKeys = [][]byte{derived.issuer.PublicKey()}
 	for user := range p.Users {
-		derived.getClients = append(derived.getClients, sync.OnceValues(func() (*virtualClient, error) { return derived.deriveClient(user) }))
+		derived.getClients = append(derived.getClients, sync.OnceValues(func() (*virtualClient, error) {
+			return derived.deriveClient(user)
+		}))
 	}
 	for _, organization := range p.Organizations {
-		derived.getGenerations[organization] = sync.OnceValue(func() map[int][]uint32 { return derived.assignGenerations(organization) })
+		derived.getGenerations[organization] = sync.OnceValue(func() map[int][]uint32 {
+			return derived.assignGenerations(organization)
+		})
 	}
 	derived.keySet, err = credential.NewKeySet(derived.issuer.PublicKey())
 	return derived, err
@@ -110,7 +116,8 @@ func readCreationTime(trustPath string) (time.Time, error) {
 		return time.Time{}, fmt.Errorf("%s: %w", trustPath, err)
 	}
 	if age := time.Since(certificate.NotBefore); age > maxClusterAge {
-		return time.Time{}, fmt.Errorf("%s is %v old, expected at most %v: create a new cluster", trustPath, age.Round(time.Hour), maxClusterAge)
+		return time.Time{}, fmt.Errorf("%s is %v old, expected at most %v: create a new cluster",
+			trustPath, age.Round(time.Hour), maxClusterAge)
 	}
 	return certificate.NotBefore, nil
 }

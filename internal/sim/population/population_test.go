@@ -138,7 +138,8 @@ func TestDerivedGroupsAreValidAndHaveTheShapeOfBuiltOnes(t *testing.T) {
 			secrets := member.ExportSecrets()
 			_, err := mls.ImportGroup(config, member.Context(), member.Tree(), secrets)
 			if expected := len(built.ExportSecrets().PathKeys); err != nil || len(secrets.PathKeys) != expected {
-				t.Errorf("group %d, leaf %d: %d path keys, expected %d; error = %v", planned.ID, index, len(secrets.PathKeys), expected, err)
+				t.Errorf("group %d, leaf %d: %d path keys, expected %d; error = %v",
+					planned.ID, index, len(secrets.PathKeys), expected, err)
 			}
 		}
 	}

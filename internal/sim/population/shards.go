@@ -63,7 +63,9 @@ func (p *Population) newShardBuilder(issuerURL string) *shardBuilder {
 			for _, user := range planned.Members {
 				b.groupsByUser[user] = append(b.groupsByUser[user], int32(len(b.groups)))
 			}
-			b.groups = append(b.groups, identifiedGroup{&organization.Groups[index], p.plan.BuildGroupID(planned.ID), planned.Members[0]})
+			b.groups = append(b.groups, identifiedGroup{
+				&organization.Groups[index], p.plan.BuildGroupID(planned.ID), planned.Members[0],
+			})
 		}
 	}
 	return b
@@ -71,7 +73,9 @@ func (p *Population) newShardBuilder(issuerURL string) *shardBuilder {
 
 // PopulateNode writes the shards of an initial member of a new cluster, which has never been started.
 // It calls reportShard, possibly concurrently, after each shard.
-func (p *Population) PopulateNode(ctx context.Context, config *node.Config, reportShard func(id shard.ID, byteCount int)) error {
+func (p *Population) PopulateNode(
+	ctx context.Context, config *node.Config, reportShard func(id shard.ID, byteCount int),
+) error {
 	for _, directory := range []string{config.DataDirectory, config.GetLedgerDirectory()} {
 		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 			return fmt.Errorf("%s is not empty: a derived population needs a new cluster", directory)
@@ -117,7 +121,9 @@ func (b *shardBuilder) readRows(ctx context.Context, layout shard.Layout, id sha
 	return mergeRows(lists, visit)
 }
 
-func (b *shardBuilder) buildBatches(ctx context.Context, batches [][]int, writeBatch func(shard.Store, []int) error) (rowHeap, error) {
+func (b *shardBuilder) buildBatches(
+	ctx context.Context, batches [][]int, writeBatch func(shard.Store, []int) error,
+) (rowHeap, error) {
 	b.buildMutex.Lock()
 	defer b.buildMutex.Unlock()
 	lists := make(rowHeap, len(batches))
@@ -191,9 +197,10 @@ func (b *shardBuilder) describeAccount(user int) (*account.Import, error) {
 	// A development issuer's subject is the user's name.
 	binding := &servicepb.Binding{SubjectDigest: account.ComputeSubjectDigest(b.issuerURL, a.name), Version: 1, Name: a.name}
 	source := &account.Import{
-		Time: b.creationTime, InnerGroup: first.Public(), GroupInfo: info.Marshal(), LeafGenerationCount: b.countGenerations(user),
-		SignIn:     &servicepb.VerifiedSignIn{Binding: binding, Organization: b.plan.GetOrganization(user).FormatName()},
-		Credential: &korvelv1.CredentialRequest{EpochId: a.epoch.ID(), SigningKey: a.epoch.SigningPublicKey()},
+		Time: b.creationTime, InnerGroup: first.Public(), GroupInfo: info.Marshal(),
+		LeafGenerationCount: b.countGenerations(user),
+		SignIn:              &servicepb.VerifiedSignIn{Binding: binding, Organization: b.plan.GetOrganization(user).FormatName()},
+		Credential:          &korvelv1.CredentialRequest{EpochId: a.epoch.ID(), SigningKey: a.epoch.SigningPublicKey()},
 	}
 	for offset, keys := range a.inner.leafKeys {
 		name := plan.FormatDeviceName(b.plan.Users[user].FirstDevice + offset)

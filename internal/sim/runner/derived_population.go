@@ -2,7 +2,6 @@ package runner
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -54,14 +53,15 @@ func (w *worker) derivePopulation(ctx context.Context) (err error) {
 	}
 	// A task waits while a sibling's store is behind.
 	batches := slices.Collect(slices.Chunk(w.groups, groupsPerTask))
-	return runStep(ctx, w, "derive batches of groups", tasksPerCore, batches, func(ctx context.Context, groups []*plan.Group) error {
+	deriveBatch := func(ctx context.Context, groups []*plan.Group) error {
 		for _, group := range groups {
 			if err := w.deriveGroup(ctx, group); err != nil {
 				return fmt.Errorf("group %d: %w", group.ID, err)
 			}
 		}
 		return nil
-	})
+	}
+	return runStep(ctx, w, "derive batches of groups", tasksPerCore, batches, deriveBatch)
 }
 
 // deriveDevices derives the devices of user that enrolUser and linkDevices would keep.
@@ -129,7 +129,8 @@ func (w *worker) deriveGroup(ctx context.Context, planned *plan.Group) (err erro
 
 // verifySample has some devices validate the service's copy of a group. No member may commit meanwhile.
 func (w *worker) verifySample(ctx context.Context) error {
-	devices, random := w.listDevices(func(d *simulatedDevice) bool { return d.isOnline || d.isStolen }), w.plan.NewRandom("sample", w.WorkerIndex)
+	devices := w.listDevices(func(d *simulatedDevice) bool { return d.isOnline || d.isStolen })
+	random := w.plan.NewRandom("sample", w.WorkerIndex)
 	random.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
 	sample := devices[:min(len(devices), sampledGroupCount)]
 	return runStep(ctx, w, "validate sampled groups", tasksPerCore, sample, func(ctx context.Context, d *simulatedDevice) error {
@@ -139,7 +140,7 @@ func (w *worker) verifySample(ctx context.Context) error {
 		}
 		d.Connect()
 		if err := d.VerifyImportedGroup(ctx, groups[d.index%len(groups)]); err != nil {
-			return errors.Join(fmt.Errorf("the cluster does not hold population %s of device %d", w.derived.FormatID(), d.index), err)
+			return fmt.Errorf("the cluster does not hold population %s: device %d: %w", w.derived.FormatID(), d.index, err)
 		}
 		return nil
 	})

@@ -9,7 +9,7 @@ import (
 	"korvel.example/korvel/internal/sim/observe"
 )
 
-// untouchedSampleStride is the share, as a divisor, of the untouched groups of a derived population that are audited.
+// One in untouchedSampleStride of a derived population's groups without traffic is audited.
 const untouchedSampleStride = 16
 
 // scheduledTraffic describes what all workers were to do in the groups of this worker's organizations.
@@ -37,7 +37,9 @@ func (w *worker) isAudited(group uint64) bool {
 
 // listGroups returns the groups of d that satisfy isSelected.
 func (d *simulatedDevice) listGroups(isSelected func(group uint64) bool) []deviceengine.GroupID {
-	return slices.DeleteFunc(d.ListGroups(), func(id deviceengine.GroupID) bool { return !isSelected(observe.GetGroupKey(id[:])) })
+	return slices.DeleteFunc(d.ListGroups(), func(id deviceengine.GroupID) bool {
+		return !isSelected(observe.GetGroupKey(id[:]))
+	})
 }
 
 // mayLackMessage is false if d has received as many messages of group as the plan has.

@@ -10,6 +10,7 @@ import (
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/report"
+	"korvel.example/korvel/internal/sim/workload"
 )
 
 const (
@@ -53,8 +54,10 @@ func (w *worker) runTraffic(ctx context.Context, organization *plan.Organization
 			w.skipOperation(operation, operationTimeout)
 		}
 	}
+	// Probes and stolen devices add messages. A restore adds records, and a device may have counted lost ones.
+	hasRestore := w.hasFault(workload.FaultRestore)
 	for index, group := range organization.Groups {
-		if w.hasRevokedMember(&organization.Groups[index]) {
+		if hasRestore || w.hasRevokedMember(&organization.Groups[index]) {
 			maxMessageCounts[uint64(group.ID)] = math.MaxUint64
 		}
 	}
