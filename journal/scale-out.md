@@ -56,3 +56,16 @@ requests are local and every frame between two nodes carries a third of all shar
 forwarded, and a node makes about five times as many peer writes. In one profile each, peer connections
 grew from 10 to 19% of the process. Every machine had 2.7 to 3.2 of its 4 cores busy at every size, 0.4
 to 0.5 of them in the tunnel. Why the last core stays idle is not established.
+
+## Fixed triples
+
+Placement broke ties by a hash, so a node shared shards with most nodes of the other zones. It now prefers the node that already
+shares most shards with a shard's other nodes. New clusters of 6, 9 and 24 nodes form 2, 3 and 8 triples, and a node has two Raft peers.
+Fewer pairs of failed nodes then cost a shard its quorum. In exchange, a failed node's leaderships go to only two nodes.
+
+We expected less CPU, and could not show it. Twelve one-core nodes at 12,000 messages/s, sharing 6 cores of a loaded machine with the generator, took
+364, 337 and 348 µs per message with triples and 375, 348 and 320 without, alternating. Forwarded requests still connect all pairs.
+Throughput on separate machines has not been measured again. Balancing by load and added nodes can still split a triple.
+
+A founder recomputes the first placement from the topology, so a changed tie-break could have given a shard two sets of first voters.
+The topology records which one its cluster uses.

@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -102,9 +103,12 @@ func (c *messageCall) screenMessage() {
 
 // isSenderMember is false after an error, which the full screening then reports.
 func (c *messageCall) isSenderMember() (isMember bool) {
-	err := c.scanSnapshot(func(view *group.View) error {
-		isMember = view.HasLeaf(c.id, c.user)
-		return nil
+	growStack(0)
+	err := c.replica.View(func(reader shard.Reader) error {
+		return group.ReadSnapshot(reader, func(view *group.View) error {
+			isMember = view.HasLeaf(c.id, c.user)
+			return nil
+		})
 	})
 	return isMember && err == nil
 }
@@ -144,9 +148,13 @@ func (c *messageCall) searchForCopy() {
 	c.finishSearch(copySequence, err)
 }
 
+// scanSnapshot takes a worker only once it has the snapshot. Waiting for one shard's Apply in a worker would
+// delay the messages of all shards.
 func (c *messageCall) scanSnapshot(read func(*group.View) error) error {
 	growStack(0)
-	return c.scanWorkers.runTaskBefore(c.deadline, func() error { return c.readSnapshot(read) })
+	return c.readSnapshot(func(view *group.View) error {
+		return c.scanWorkers.runTaskBefore(c.deadline, func() error { return read(view) })
+	})
 }
 
 func (c *messageCall) finishSearch(copySequence uint64, err error) {
