@@ -122,6 +122,10 @@ func TestFullLinkHoldsCommitsUntilTheirGroupIsUsed(t *testing.T) {
 		}
 		member.expectPromptRecords(func() { b.appendRecord(ids[0], nil, nil, nil) }, 2, 3)
 		releaseLink()
+		time.Sleep(400 * time.Millisecond)
+		if count := len(member.getPushes().sequences); count > lazyGroupCount/2 {
+			t.Errorf("a member has %d records after 400 ms, expected a gradual release", count)
+		}
 		time.Sleep(2 * time.Second)
 		if count := len(member.getPushes().sequences); count != lazyGroupCount+2 {
 			t.Errorf("a member has %d records once the link is idle, expected %d", count, lazyGroupCount+2)
@@ -143,5 +147,20 @@ func TestResumedDeviceIsNotPushedTheHeldCommitsThatItHas(t *testing.T) {
 		resumed.expectChangedGroups(resumed.sendRequest(&korvelv1.Request{Body: request}))
 		resumed.expectPromptRecords(func() { b.appendRecord(ids[len(ids)-2], nil, nil, nil) }, 3)
 		resumed.expectPromptRecords(func() { time.Sleep(30 * time.Second) })
+	})
+}
+
+func TestInvitationGoesToTheFirstAvailablePreferredMember(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		sessions, ids := refreshAllGroups(t, b, g)
+		for _, id := range ids[:5] {
+			request := &servicepb.MemberPushRequest{
+				Update: &korvelv1.GroupUpdate{GroupId: id[:]}, ExcludedUsers: []string{sessions[3].user},
+				PreferredUsers: []string{"offline", sessions[3].user, sessions[7].user, sessions[2].user},
+			}
+			if user := b.publisher.PushToOneMember(t.Context(), servicepb.LocateGroup(testLayout, id[:]), request); user != sessions[7].user {
+				t.Errorf("%q was invited, expected %q", user, sessions[7].user)
+			}
+		}
 	})
 }

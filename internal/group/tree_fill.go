@@ -15,6 +15,8 @@ const (
 	// pathCiphertextBytes is the encoded size of one encrypted path secret.
 	pathCiphertextBytes = 82
 	minBulkAddCount     = 8
+	// maxNeighborCount is the number of other leaves in a subtree of height 4.
+	maxNeighborCount = 15
 )
 
 // SuggestsBlankTree is a cheap test of whether a commit leaves a tree that is worth a ListFillCandidates.
@@ -48,4 +50,20 @@ func (e *Epoch) ListFillCandidates() ([]string, error) {
 		users = append(users, parseCredential(leaf.Credential).User)
 	}
 	return users, nil
+}
+
+// ListNeighbors returns the users whose paths share the most nodes with that of user, nearest first. A commit
+// by one of them refills the nodes that an Update of user blanks. A small group has none.
+func (e *Epoch) ListNeighbors(user string) (users []string) {
+	tree := e.Public.Tree()
+	if tree.MemberCount() <= maxNeighborCount/2 {
+		return nil
+	}
+	index, leaf, _ := tree.FindLeaf([]byte(user))
+	for distance := mls.LeafIndex(1); leaf != nil && distance <= maxNeighborCount; distance++ {
+		if neighbor, _ := tree.Leaf(index ^ distance); neighbor != nil {
+			users = append(users, parseCredential(neighbor.Credential).User)
+		}
+	}
+	return users
 }

@@ -833,8 +833,10 @@ type MemberPushRequest struct {
 	ExcludedUsers []string               `protobuf:"bytes,2,rep,name=excluded_users,json=excludedUsers,proto3" json:"excluded_users,omitempty"`
 	// If it is not empty, only these users are eligible.
 	IncludedUsers []string `protobuf:"bytes,3,rep,name=included_users,json=includedUsers,proto3" json:"included_users,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The first of these users that is eligible and available is selected before any other.
+	PreferredUsers []string `protobuf:"bytes,4,rep,name=preferred_users,json=preferredUsers,proto3" json:"preferred_users,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MemberPushRequest) Reset() {
@@ -884,6 +886,13 @@ func (x *MemberPushRequest) GetExcludedUsers() []string {
 func (x *MemberPushRequest) GetIncludedUsers() []string {
 	if x != nil {
 		return x.IncludedUsers
+	}
+	return nil
+}
+
+func (x *MemberPushRequest) GetPreferredUsers() []string {
+	if x != nil {
+		return x.PreferredUsers
 	}
 	return nil
 }
@@ -948,11 +957,12 @@ const file_internal_servicepb_stream_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x01 \x03(\fR\bgroupIds\"3\n" +
 	"\x10ConnectedDevices\x12\x1f\n" +
 	"\vdevice_keys\x18\x01 \x03(\fR\n" +
-	"deviceKeys\"\x91\x01\n" +
+	"deviceKeys\"\xba\x01\n" +
 	"\x11MemberPushRequest\x12.\n" +
 	"\x06update\x18\x01 \x01(\v2\x16.korvel.v1.GroupUpdateR\x06update\x12%\n" +
 	"\x0eexcluded_users\x18\x02 \x03(\tR\rexcludedUsers\x12%\n" +
-	"\x0eincluded_users\x18\x03 \x03(\tR\rincludedUsersB*Z(korvel.example/korvel/internal/servicepbb\x06proto3"
+	"\x0eincluded_users\x18\x03 \x03(\tR\rincludedUsers\x12'\n" +
+	"\x0fpreferred_users\x18\x04 \x03(\tR\x0epreferredUsersB*Z(korvel.example/korvel/internal/servicepbb\x06proto3"
 
 var (
 	file_internal_servicepb_stream_proto_rawDescOnce sync.Once

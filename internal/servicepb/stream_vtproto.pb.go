@@ -393,6 +393,11 @@ func (m *MemberPushRequest) CloneVT() *MemberPushRequest {
 		copy(tmpContainer, rhs)
 		r.IncludedUsers = tmpContainer
 	}
+	if rhs := m.PreferredUsers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PreferredUsers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1171,6 +1176,15 @@ func (m *MemberPushRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PreferredUsers) > 0 {
+		for iNdEx := len(m.PreferredUsers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PreferredUsers[iNdEx])
+			copy(dAtA[i:], m.PreferredUsers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreferredUsers[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.IncludedUsers) > 0 {
 		for iNdEx := len(m.IncludedUsers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.IncludedUsers[iNdEx])
@@ -1526,6 +1540,12 @@ func (m *MemberPushRequest) SizeVT() (n int) {
 	}
 	if len(m.IncludedUsers) > 0 {
 		for _, s := range m.IncludedUsers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.PreferredUsers) > 0 {
+		for _, s := range m.PreferredUsers {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3427,6 +3447,38 @@ func (m *MemberPushRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.IncludedUsers = append(m.IncludedUsers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreferredUsers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreferredUsers = append(m.PreferredUsers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -2,7 +2,6 @@ package fanout
 
 import (
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -20,6 +19,9 @@ const (
 	minHoldDuration, maxHoldDuration = 3 * time.Second, 25 * time.Second
 	// maxHeldCount bounds the commits that precede a group's next message.
 	maxHeldCount = 16
+	// In each maintenanceInterval, due commits add at most minReleaseBytes and this part of the bytes of the
+	// other pushes. The node's link does not show a shortage of CPU, or a bottleneck nearer to the devices.
+	minReleaseBytes, releaseShareDivisor = 200 << 10, 16
 	// promptDeliveryRate is how many deliveries of deferrable commits a second are too few to hold.
 	promptDeliveryRate = 500
 	// A user in minPromptGroupCount groups gets every commit at once. The held ones would otherwise take
@@ -50,6 +52,8 @@ type lazyCommits struct {
 	byteCount int
 	// spareBytes may be released now. It is negative after the release of a large group.
 	spareBytes int64
+	// routedBytes is the size of the other pushes of this maintenanceInterval.
+	routedBytes int64
 	// busyEndTime is activeDuration after a write last waited for the node's link.
 	busyEndTime time.Duration
 }
@@ -155,11 +159,13 @@ func (h *Hub) releaseDueCommits(now time.Duration) {
 	link, l := h.config.Link.GetStatistics(), &h.lazy
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	shareBytes := minReleaseBytes + l.routedBytes/releaseShareDivisor
+	l.routedBytes = 0
 	if slices.Max(link.WaitDurations[:]) > 0 {
 		l.busyEndTime = now + activeDuration
 		return
 	}
-	l.spareBytes = min(l.spareBytes, 0) + cmp.Or(link.WindowBytes, math.MaxInt64)
+	l.spareBytes = min(l.spareBytes, 0) + min(cmp.Or(link.WindowBytes, shareBytes), shareBytes)
 	for g, held := range l.held {
 		if l.spareBytes <= 0 {
 			return
@@ -176,12 +182,13 @@ func (h *Hub) releaseCommits(g *group, held *heldCommits, now time.Duration) (by
 		h.stageLazyMember(&members[index], held)
 	}
 	for _, released := range held.updates {
-		byteCount += int64(len(released.encoded)+updateOverheadBytes) * int64(len(h.stagedQueues))
+		byteCount += int64(len(released.encoded)) * int64(len(h.stagedQueues))
 		if released.encoded != nil {
 			h.cache.addUpdate(new(*released), now) // The expiry of the original's entry does not remove a copy.
 		}
 	}
 	h.takeStaged(func(q *Queue) {
+		byteCount += int64(len(q.staged) * updateOverheadBytes) // Each session costs CPU, even with a shared copy.
 		for _, s := range q.staged {
 			q.pushRange(g.id, missedRange{subscriber: s, after: held.after, last: g.head}, now)
 		}

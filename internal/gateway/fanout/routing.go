@@ -3,6 +3,7 @@ package fanout
 import (
 	"context"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -76,6 +77,7 @@ func (h *Hub) routeRecord(g *group, event *servicepb.StreamEvent, index int, now
 			h.stageUser(h.index.getUser(m))
 		}
 	}
+	h.lazy.routedBytes += int64(len(next.encoded)) * int64(len(h.stagedQueues))
 	h.pushToStaged(now, next)
 	g.head, g.lastRecordTime = next.head, now
 }
@@ -128,11 +130,26 @@ func (h *Hub) pushToMember(_ context.Context, payload []byte) (user []byte, _ er
 	return nil, nil
 }
 
-// pushToAvailableMember starts at a random member, which spreads the work that the update asks for.
+// scanCandidates yields the members of g among preferredUsers, and then all from a random one, which spreads
+// the work that they are asked for.
+func (h *Hub) scanCandidates(g *group, preferredUsers []string) iter.Seq[*user] {
+	return func(yield func(*user) bool) {
+		for _, name := range preferredUsers {
+			if u := h.index.usersByName[name]; u != nil && h.index.findMember(g, u) != nil && !yield(u) {
+				return
+			}
+		}
+		members := h.index.listMembers(g)
+		for start, offset := rand.IntN(len(members)+1), 0; offset < len(members); offset++ {
+			if !yield(h.index.getUser(&members[(start+offset)%len(members)])) {
+				return
+			}
+		}
+	}
+}
+
 func (h *Hub) pushToAvailableMember(g *group, request *servicepb.MemberPushRequest, now time.Duration) string {
-	members := h.index.listMembers(g)
-	for start, offset := rand.IntN(len(members)+1), 0; offset < len(members); offset++ {
-		u := h.index.getUser(&members[(start+offset)%len(members)])
+	for u := range h.scanCandidates(g, request.PreferredUsers) {
 		index := slices.IndexFunc(u.subscribers, func(s *Subscriber) bool { return s.isAvailable(now) })
 		if index < 0 || slices.Contains(request.ExcludedUsers, u.name) ||
 			len(request.IncludedUsers) > 0 && !slices.Contains(request.IncludedUsers, u.name) {

@@ -37,7 +37,13 @@ func (g *gatewayStub) connectMembers(members ...*grouptest.Member) {
 func (g *gatewayStub) pushToOneMember(_ context.Context, _ shard.ID, request *servicepb.MemberPushRequest) string {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for _, member := range g.connected {
+	var preferred []*grouptest.Member
+	for _, user := range request.PreferredUsers {
+		if index := slices.IndexFunc(g.connected, func(m *grouptest.Member) bool { return m.User == user }); index >= 0 {
+			preferred = append(preferred, g.connected[index])
+		}
+	}
+	for _, member := range append(preferred, g.connected...) {
 		isIncluded := len(request.IncludedUsers) == 0 || slices.Contains(request.IncludedUsers, member.User)
 		if isIncluded && !slices.Contains(request.ExcludedUsers, member.User) {
 			g.invitations = append(g.invitations, invitation{request.Update.CommitInvitation, member})

@@ -50,3 +50,27 @@ func TestTreeFillYieldsToARevocation(t *testing.T) {
 		}
 	})
 }
+
+func TestDelegatedRefreshesDoNotBlankTheTree(t *testing.T) {
+	const memberCount = 128
+	runWithGroup(t, memberCount, func(f *fixture) {
+		for index := 3; index < memberCount; index += 16 {
+			f.syncMembers(f.members[index])
+			f.requireSuccess(f.members[index], f.members[index].BuildCommit(nil))
+		}
+		initialBytes := f.measureMeanCommit()
+		f.gateway.connectMembers(f.members...)
+		for index := 20; index < memberCount; index += 30 {
+			f.syncMembers(f.members[index])
+			f.startDelegation(f.members[index])
+			for _, invited := range f.gateway.takeInvitations() {
+				f.requireSuccess(invited.member, f.buildInvitedCommit(invited))
+			}
+		}
+		finalBytes := f.measureMeanCommit()
+		f.Logf("4 delegated refreshes changed the mean commit from %d to %d bytes", initialBytes, finalBytes)
+		if finalBytes > initialBytes {
+			f.Fatal("expected no growth")
+		}
+	})
+}

@@ -44,5 +44,11 @@ func (c *call) inviteCommitter(coordinator *coordinator, proposals []*korvelv1.R
 	for _, proposal := range proposals {
 		request.ExcludedUsers = append(request.ExcludedUsers, proposal.User)
 	}
+	// Only the first invitation prefers a neighbor, so that two unresponsive ones cannot fail every delegation.
+	if len(excludedUsers) == 0 && len(proposals) > 0 {
+		if epoch := c.epochs.getNewestEpoch(c.id); epoch != nil {
+			request.PreferredUsers = epoch.ListNeighbors(proposals[0].User)
+		}
+	}
 	return c.config.PushToOneMember(c.ctx, c.replica.ShardID(), request)
 }
