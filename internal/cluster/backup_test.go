@@ -87,7 +87,7 @@ func TestRestoreRefusesBeforeItChangesData(t *testing.T) {
 	}
 	c.killNode(2)
 	expected := c.listFiles(2, "*")
-	flipMiddleBit(t, vfs.Default, filepath.Join(directory, "account-0.rows"))
+	requireNoError(t, flipMiddleBit(vfs.Default, filepath.Join(directory, "account-0.rows")))
 	err := c.restoreNode(2, source)
 	if actual := c.listFiles(2, "*"); !errors.Is(err, durable.ErrDamaged) || !slices.Equal(actual, expected) {
 		t.Errorf("restoring a damaged backup returned %v and left %v, expected ErrDamaged and %v", err, actual, expected)

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"path"
 	"slices"
 	"strings"
@@ -14,25 +16,35 @@ import (
 )
 
 // damageFunc damages the file at path.
-type damageFunc func(t testing.TB, disk vfs.FS, path string)
+type damageFunc func(disk vfs.FS, path string) error
 
-func readFile(t testing.TB, disk vfs.FS, path string) []byte {
+// readFile counts an empty file, which the store has yet to write, as absent.
+func readFile(disk vfs.FS, path string) ([]byte, error) {
 	file, err := disk.Open(path)
-	requireNoError(t, err)
+	if err != nil {
+		return nil, err
+	}
 	contents, err := io.ReadAll(file)
-	requireNoError(t, err, file.Close())
-	return contents
+	if err == nil && len(contents) == 0 {
+		err = fs.ErrNotExist
+	}
+	return contents, errors.Join(err, file.Close())
 }
 
 // flipBit returns a damageFunc that inverts one bit of the byte at selectOffset(file size).
 func flipBit(selectOffset func(size int) int) damageFunc {
-	return func(t testing.TB, disk vfs.FS, path string) {
-		contents := readFile(t, disk, path)
+	return func(disk vfs.FS, path string) error {
+		contents, err := readFile(disk, path)
+		if err != nil {
+			return err
+		}
 		offset := selectOffset(len(contents))
 		file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-		requireNoError(t, err)
+		if err != nil {
+			return err
+		}
 		_, err = file.WriteAt([]byte{contents[offset] ^ 1}, int64(offset))
-		requireNoError(t, err, file.Sync(), file.Close())
+		return errors.Join(err, file.Sync(), file.Close())
 	}
 }
 
@@ -42,15 +54,20 @@ var (
 	flipFooterBit = flipBit(func(size int) int { return size - 14 })
 )
 
-func truncateFile(t testing.TB, disk vfs.FS, path string) {
-	contents := readFile(t, disk, path)
+func truncateFile(disk vfs.FS, path string) error {
+	contents, err := readFile(disk, path)
+	if err != nil {
+		return err
+	}
 	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	if err != nil {
+		return err
+	}
 	_, err = file.Write(contents[:len(contents)/3])
-	requireNoError(t, err, file.Sync(), file.Close())
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
-func deleteFile(t testing.TB, disk vfs.FS, path string) { requireNoError(t, disk.Remove(path)) }
+func deleteFile(disk vfs.FS, path string) error { return disk.Remove(path) }
 
 // listFiles returns the sorted paths that match pattern, which is relative to the data directory.
 func (c *testCluster) listFiles(id shard.NodeID, pattern string) (paths []string) {
@@ -106,14 +123,25 @@ type damageCase struct {
 	damage               damageFunc
 }
 
+// damageFiles returns when each matching file has been damaged once. A running node creates and deletes
+// files meanwhile.
 func (d damageCase) damageFiles(c *testCluster, id shard.NodeID) {
-	paths := c.listFiles(id, d.pattern)
-	if len(paths) == 0 {
-		c.t.Fatalf("node %d has no file that matches %s", id, d.pattern)
-	}
-	for _, path := range paths {
-		d.damage(c.t, c.machines[id].disk, path)
-	}
+	damaged := map[string]bool{}
+	waitUntil(c.t, "damage to every file that matches "+d.pattern, func() (bool, any) {
+		intact := slices.DeleteFunc(c.listFiles(id, d.pattern), func(path string) bool { return damaged[path] })
+		isComplete := len(intact) > 0 || len(damaged) > 0
+		for _, path := range intact {
+			if err := d.damage(c.machines[id].disk, path); errors.Is(err, fs.ErrNotExist) {
+				isComplete = false
+			} else {
+				requireNoError(c.t, err)
+				damaged[path] = true
+			}
+		}
+		// A node that has already failed leaves its empty files as they are.
+		node := c.machines[id].node
+		return isComplete || len(damaged) > 0 && (node == nil || len(node.Failed()) > 0), intact
+	})
 }
 
 var damageCases = map[string]damageCase{

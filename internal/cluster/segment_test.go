@@ -172,7 +172,7 @@ func TestDamagedSegmentIsReplacedWithoutARestart(t *testing.T) {
 	c := startClusterWithSegments(t, 3)
 	c.requireSegments(2)
 	for index, path := range c.listFiles(2, segmentPattern) {
-		[]damageFunc{flipMiddleBit, truncateFile, deleteFile}[index](t, c.machines[2].disk, path)
+		requireNoError(t, []damageFunc{flipMiddleBit, truncateFile, deleteFile}[index](c.machines[2].disk, path))
 	}
 	waitUntil(t, "two quarantined and three stored files", func() (bool, any) {
 		paths := append(c.listFiles(2, "quarantine-*.segment"), c.listFiles(2, segmentPattern)...)
@@ -185,7 +185,7 @@ func TestDamagedSegmentIsReplacedWithoutARestart(t *testing.T) {
 func TestLostSegmentIsUnavailableAndUnhealthy(t *testing.T) {
 	c := startClusterWithSegments(t, 1)
 	c.killNode(1)
-	flipMiddleBit(t, c.machines[1].disk, c.listFiles(1, segmentPattern)[1])
+	requireNoError(t, flipMiddleBit(c.machines[1].disk, c.listFiles(1, segmentPattern)[1]))
 	c.startNode(1)
 	waitUntil(t, "a report of the segment", func() (bool, any) {
 		status := c.getShardStatus(accountShard)
@@ -205,7 +205,7 @@ func TestBackupHoldsSegments(t *testing.T) {
 	for _, id := range firstNodes {
 		restored.requireSegments(id)
 	}
-	flipMiddleBit(t, vfs.Default, filepath.Join(directory, "account-0", source.Shards["account-0"].Segments[1].FileName()))
+	requireNoError(t, flipMiddleBit(vfs.Default, filepath.Join(directory, "account-0", source.Shards["account-0"].Segments[1].FileName())))
 	if err := source.VerifyShards(t.Context(), source.ListShards(), ignoreProgress); !errors.Is(err, durable.ErrDamaged) {
 		t.Errorf("verifying a damaged segment returned %v, expected ErrDamaged", err)
 	}
