@@ -13,7 +13,7 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 		return context.Cause(ctx)
 	}
 	select {
-	case <-time.After(duration):
+	case <-StartTimer(duration):
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -33,4 +33,15 @@ func ComputeDelay(failureCount int, limit time.Duration) time.Duration {
 	}
 	delay := min(5*time.Millisecond<<min(failureCount, 24), limit)
 	return delay/2 + DrawJitter(delay/2)
+}
+
+// StartTimer is time.After for a duration that may not be positive. Go 1.26 crashes if two timers that
+// start expired fire concurrently in a synctest bubble under the race detector (go.dev/issue/78156).
+func StartTimer(duration time.Duration) <-chan time.Time {
+	if duration > 0 {
+		return time.After(duration)
+	}
+	expired := make(chan time.Time)
+	close(expired)
+	return expired
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"korvel.example/korvel/internal/backoff"
 )
 
 // SleepContext reports whether ctx is still active after duration.
@@ -11,7 +13,7 @@ func SleepContext(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-ctx.Done():
 		return false
-	case <-time.After(duration):
+	case <-backoff.StartTimer(duration):
 		return true
 	}
 }

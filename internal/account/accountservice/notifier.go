@@ -3,6 +3,8 @@ package accountservice
 import (
 	"context"
 	"time"
+
+	"korvel.example/korvel/internal/backoff"
 )
 
 // retryInterval is the delay before a failed or unanswered background call is repeated.
@@ -24,7 +26,7 @@ func (n notifier) notify() {
 func (n notifier) waitWithTimeout(ctx context.Context, timeout time.Duration) {
 	select {
 	case <-n:
-	case <-time.After(timeout):
+	case <-backoff.StartTimer(timeout):
 	case <-ctx.Done():
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/gateway/wakeup"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
@@ -128,7 +129,7 @@ func (l *lease) waitForRenewal(ctx context.Context, renewalTime time.Duration) {
 			return
 		case <-ctx.Done():
 			return
-		case <-time.After(renewalTime - ReadClock()):
+		case <-backoff.StartTimer(renewalTime - ReadClock()):
 		}
 		l.mutex.Lock()
 		hasSessions := len(l.sessions) > 0

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/shard"
 )
@@ -81,7 +82,7 @@ func (c *coordinator) waitForChange(ctx context.Context, timeout time.Duration) 
 	defer c.Lock()
 	select {
 	case <-changed:
-	case <-time.After(timeout):
+	case <-backoff.StartTimer(timeout):
 	case <-ctx.Done():
 	}
 }
