@@ -85,6 +85,8 @@ func printMembershipStatus(output io.Writer, status cluster.Status) error {
 		state := "serving"
 		if s.Leader == 0 {
 			state = "unavailable"
+		} else if s.IsFenced {
+			state = "fenced"
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\n", s.Name, state, s.WaitReason)
 	}

@@ -38,6 +38,8 @@ type Session struct {
 	authenticationCount atomic.Uint64
 	// authenticationMutex queues authentications in the order of their counts.
 	authenticationMutex sync.Mutex
+	// authenticationRefusal is the answer to the latest completed authentication, or nil after a success.
+	authenticationRefusal atomic.Pointer[korvelv1.Error]
 }
 
 // callOptions is the context value that controls how a call is queued.
@@ -119,6 +121,7 @@ func (s *Session) authenticate(conn *connection, attemptCount int) {
 		response := conn.waitForResponse(s.ctx, reply)
 		s.observeAttempt(conn, request, response, start)
 		conn.offerHomes(response.GetAuthenticate().GetHomeAddresses())
+		s.authenticationRefusal.Store(response.GetError())
 		switch refusal := response.GetError(); {
 		case s.ctx.Err() != nil:
 		case refusal.GetCode().IsRetryable():
@@ -132,6 +135,16 @@ func (s *Session) authenticate(conn *connection, attemptCount int) {
 			s.handler.Connected(conn.hello, response.GetAuthenticate())
 		}
 	}()
+}
+
+// GetWaitReason returns why the session is not connected or not authenticated, or nil if no reason is known.
+func (s *Session) GetWaitReason() error {
+	s.client.mutex.RLock()
+	defer s.client.mutex.RUnlock()
+	if refusal := s.authenticationRefusal.Load(); refusal != nil && s.client.current != nil {
+		return errors.New("authentication failed: " + refusal.Error()) // Its code is not that of any call.
+	}
+	return s.client.lastError
 }
 
 func (s *Session) getPublicKey() []byte {
@@ -184,13 +197,13 @@ func (s *Session) WaitForHello(ctx context.Context) (*korvelv1.Hello, error) {
 func (s *Session) waitForConnection(ctx context.Context) (*connection, error) {
 	for {
 		s.client.mutex.RLock()
-		conn, changed, lastError := s.client.current, s.client.changed, s.client.lastError
+		conn, changed := s.client.current, s.client.changed
 		s.client.mutex.RUnlock()
 		switch {
 		case s.ctx.Err() != nil:
 			return nil, context.Cause(s.ctx)
 		case ctx.Err() != nil:
-			return nil, errors.Join(context.Cause(ctx), lastError)
+			return nil, errors.Join(context.Cause(ctx), s.GetWaitReason())
 		case conn != nil && conn.ctx.Err() == nil:
 			return conn, nil
 		}

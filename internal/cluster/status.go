@@ -46,6 +46,8 @@ type ShardStatus struct {
 	Name string   `json:"name"`
 	// Leader is 0 if the shard is unavailable.
 	Leader shard.NodeID `json:"leader"`
+	// IsFenced means that the leader refuses all requests until the shard is resumed.
+	IsFenced bool `json:"is_fenced,omitempty"`
 	// Replicas are the nodes of the voters.
 	Replicas []shard.NodeID `json:"replicas"`
 	Targets  []shard.NodeID `json:"targets"`
@@ -127,7 +129,7 @@ func describeShard(id shard.ID, targets []shard.NodeID, replicas []rafthost.Repl
 			responders = append(responders, replica.ID.NodeID())
 		}
 		if replica.IsLeader && replica.Term > leaderTerm {
-			status.Leader, leaderTerm = replica.ID.NodeID(), replica.Term
+			status.Leader, status.IsFenced, leaderTerm = replica.ID.NodeID(), replica.IsFenced, replica.Term
 		}
 		if replica.WaitReason != "" {
 			reasons = append(reasons, fmt.Sprintf("node %d: %s", replica.ID.NodeID(), replica.WaitReason))

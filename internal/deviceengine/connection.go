@@ -1,6 +1,7 @@
 package deviceengine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -254,7 +255,10 @@ func (d *Device) waitUntilResumed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(waitForChannel(ctx, c.accountKnown), waitForChannel(ctx, c.headsKnown), context.Cause(c.ctx))
+	if err := cmp.Or(waitForChannel(ctx, c.accountKnown), waitForChannel(ctx, c.headsKnown)); err != nil {
+		return errors.Join(err, c.session.GetWaitReason(), context.Cause(c.ctx))
+	}
+	return context.Cause(c.ctx)
 }
 
 // runDeferred calls work once it does not compete with a refresh for the link, with bounded

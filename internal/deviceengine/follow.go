@@ -182,6 +182,12 @@ func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) e
 	g.shareCommits(records)
 	g.enqueue(fetched.GetHeadSequence(), records, math.MaxInt)
 	if len(records) == 0 && !isRefused && lastMissing < view.head {
+		// Only the index shows that a restore has ended the membership, and view may precede that.
+		if err := g.device.account.sync(ctx); err != nil {
+			return err
+		} else if isLaterIncarnation(g.getView().membership.GetSequence(), view.membership.GetSequence()) {
+			return g.sendFetch(ctx, request.CloneVT())
+		}
 		return fmt.Errorf("%w: head of group %s is %d, but sequence %d exists", errInvalidResponse, g.id, lastMissing, view.head)
 	}
 	return nil

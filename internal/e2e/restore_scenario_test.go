@@ -120,7 +120,8 @@ func (s *restoreScenario) requireFence() {
 	s.waitUntil("the status reports the account's shard as fenced", func() bool {
 		status, _ := s.Cluster.Nodes()[0].GetStatus(s.ctx)
 		return slices.ContainsFunc(status.Shards, func(listed cluster.ShardStatus) bool {
-			return listed.ID == servicepb.LocateAccount(status.Layout, s.user) && strings.Contains(listed.WaitReason, "fenced")
+			return listed.ID == servicepb.LocateAccount(status.Layout, s.user) && listed.IsFenced &&
+				strings.Contains(listed.WaitReason, "fenced")
 		})
 	})
 	request := &korvelv1.Request{Body: &korvelv1.Request_ListDevices{ListDevices: &korvelv1.ListDevicesRequest{}}}

@@ -149,8 +149,8 @@ func (g *guard) handleWhileClosed(request shard.Request) {
 	}
 }
 
-// ExplainWait makes the cluster's status report a fenced shard as unhealthy.
-func (g *guard) ExplainWait() string {
+// ExplainFence makes the cluster's status report a fenced shard.
+func (g *guard) ExplainFence() string {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return g.refusal

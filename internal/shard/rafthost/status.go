@@ -29,6 +29,7 @@ type ReplicaStatus struct {
 	PendingMemberships []Membership `json:"pending_memberships,omitempty"`
 	IsLeader           bool         `json:"is_leader"`
 	IsDamaged          bool         `json:"is_damaged,omitempty"`
+	IsFenced           bool         `json:"is_fenced,omitempty"`
 	WaitReason         string       `json:"wait_reason,omitempty"`
 }
 
@@ -93,7 +94,7 @@ func (r *replica) buildStatus() (ReplicaStatus, error) {
 	status := ReplicaStatus{
 		ID: r.record.ID, Trust: r.record.Trust, Term: r.record.Term, Tail: r.log.getTail(), Applied: r.applied,
 		VoteFloor: r.record.VoteFloor, Membership: r.membership, IsLeader: r.leadership.Load() != nil, WaitReason: r.explainWait(),
-		IsDamaged: r.host.scrub.isDamaged.Load(),
+		IsDamaged: r.host.scrub.isDamaged.Load(), IsFenced: r.explainFence() != "",
 	}
 	for _, entry := range r.log.listCachedAfter(r.applied.Index) {
 		if entry.GetType() == raftpb.EntryConfChange {

@@ -197,8 +197,13 @@ func (r *replica) explainWait() string {
 	case !hasAllSegments || !r.host.scrub.isInitialPassDone.Load():
 		return "verifying the data files after a start"
 	}
-	if service, canWait := r.service.(interface{ ExplainWait() string }); canWait {
-		return service.ExplainWait()
+	return r.explainFence()
+}
+
+// explainFence returns "" unless the replica leads a shard that refuses all requests after a rollback.
+func (r *replica) explainFence() string {
+	if service, hasFence := r.service.(interface{ ExplainFence() string }); hasFence {
+		return service.ExplainFence()
 	}
 	return ""
 }

@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/internal/restore"
+)
+
+func TestSendToAFencedShardNamesTheFence(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone := s.linkDevice("phone")
+	s.createGroups(1)
+	s.requireNoError(phone.Sync(s.ctx))
+	s.stealLaptop()
+	s.createBackup()()
+	s.requireFence()
+	phone.Disconnect()
+	phone.Connect()
+	for _, sender := range []*fixture.Device{phone, s.colleague} { // Only the colleague's connection has resumed.
+		s.waitUntil("Send names the fence", func() bool {
+			ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+			defer cancel()
+			_, err := sender.Send(ctx, s.groups[0], []byte("fenced"))
+			if !errors.Is(err, context.DeadlineExceeded) {
+				t.Fatalf("Send returned %v, expected its deadline", err)
+			}
+			return strings.Contains(err.Error(), "korvel backup resume")
+		})
+	}
+}
+
+// The group answers an evicted user with the end of its membership, which is behind the lost rejoin.
+func TestSyncGroupDuringARestoreThatLosesARejoin(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone := s.linkDevice("phone")
+	s.createGroups(1)
+	group := s.groups[0]
+	s.requireNoError(phone.Sync(s.ctx))
+	phone.Disconnect()
+	s.revokeUntilSealed(s.laptop)
+	s.sendMessages(s.colleague, group, "evicting", 1)
+	rollBack := s.createBackup()
+	phone.Connect()
+	s.verifyConvergence(group, phone, s.colleague)
+	rollBack()
+	result := make(chan error)
+	go func() { result <- phone.SyncGroup(s.ctx, group) }()
+	s.resumeShards(restore.Options{})
+	s.requireNoError(<-result)
+	s.verifyConvergence(group, phone, s.colleague)
+}
