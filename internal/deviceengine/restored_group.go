@@ -1,6 +1,7 @@
 package deviceengine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -78,10 +79,11 @@ func (t *transaction) applyRestore(record *korvelv1.Record, restore *korvelv1.Re
 	}
 	// With repairTime set, the device commits before it sends, so it uses no key of a sibling's lost message.
 	window := restoredCommitWindow
-	if restore.HasRemovedLeaves || t.repairTime != 0 {
+	if restore.HasRemovedLeaves {
 		window = t.scaleByMembers(proposalDelayPerMember)
 	}
-	t.repairTime = t.computeDueTime(backoff.DrawJitter(window))
+	dueTime := t.computeDueTime(backoff.DrawJitter(window))
+	t.repairTime = min(cmp.Or(t.repairTime, dueTime), dueTime)
 	t.group.updateView(func(view *groupView) { view.mayNeedRebuild = true })
 }
 
@@ -171,6 +173,13 @@ func (g *group) rebuildGroup(ctx context.Context, lease *korvelv1.LeaseRepairRes
 	err := g.ensureCurrentWithoutRepair(ctx)
 	if err == nil && g.getView().resyncSequence < lease.RestoreSequence {
 		err = g.device.ResyncGroup(ctx, g.id)
+	}
+	if err == nil {
+		// The term may have ended meanwhile, and the next holder may have finished.
+		current, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{OnlyForRebuild: true})
+		if current.GetRestoreSequence() != lease.RestoreSequence {
+			return err
+		}
 	}
 	if err == nil && len(lease.RemovedUsers) > 0 {
 		_, err = g.submitUntilAccepted(ctx, commitPlan{remove: lease.RemovedUsers}, g.ensureCurrentWithoutRepair)

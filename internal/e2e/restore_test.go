@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/internal/backup"
 	"korvel.example/korvel/internal/cluster"
@@ -488,4 +489,22 @@ func TestRestoreWithACommitBeforeTheRebuildLocksNoSiblingOut(t *testing.T) {
 	later := s.sendMessages(s.colleague, group, "later", 1)
 	s.laptop.Connect()
 	s.waitForTexts(later, s.laptop, phone)
+}
+
+func TestSecondRestoreRebuildsNoIdleGroupAtOnce(t *testing.T) {
+	s := newRestoreScenario(t)
+	s.createGroups(10)
+	epochSum := s.sumEpochs()
+	for range 2 {
+		s.createBackup()()
+		s.resumeShards(restore.Options{})
+		for _, group := range s.groups {
+			s.waitForKind(s.colleague, group, deviceengine.EventRestored)
+		}
+		clear(s.events)
+	}
+	time.Sleep(2 * time.Second)
+	if current := s.sumEpochs(); current >= epochSum+uint64(len(s.groups)) {
+		t.Fatalf("the sum of the epochs rose from %d to %d, expected no commit in most groups", epochSum, current)
+	}
 }

@@ -5,6 +5,9 @@ import "time"
 // repairTermFactor is the first term of a RepairLease in units of a refresh's first reservation.
 const repairTermFactor = 3
 
+// minRebuildTerm allows for the load after a restore, which each further holder would only raise.
+const minRebuildTerm = 15 * time.Second
+
 // expiryResetDelay is the time after the last term at which a RepairLease forgets the expired ones.
 const expiryResetDelay = 30 * time.Second
 
@@ -22,12 +25,22 @@ type RepairLease struct {
 
 // Acquire reports whether the device may repair now, which it may unless another one holds the lease.
 func (l *RepairLease) Acquire(user string, deviceKey []byte, memberCount int, now time.Time) bool {
+	return l.acquireTerm(user, deviceKey, memberCount, 0, now)
+}
+
+// AcquireForRebuild is Acquire with a term of at least minRebuildTerm.
+func (l *RepairLease) AcquireForRebuild(user string, deviceKey []byte, memberCount int, now time.Time) bool {
+	return l.acquireTerm(user, deviceKey, memberCount, minRebuildTerm, now)
+}
+
+func (l *RepairLease) acquireTerm(user string, deviceKey []byte, memberCount int, minTerm time.Duration, now time.Time) bool {
 	if l.expireHolder(now); l.deviceKey != "" {
 		return l.deviceKey == string(deviceKey)
 	}
 	if !l.expiredUsers[user] {
 		l.user, l.deviceKey = user, string(deviceKey)
-		l.deadline = now.Add(min(repairTermFactor*computeReservationTerm(memberCount, len(l.expiredUsers)), maxTerm))
+		term := min(repairTermFactor*computeReservationTerm(memberCount, len(l.expiredUsers)), maxTerm)
+		l.deadline = now.Add(max(term, minTerm))
 	}
 	return true
 }

@@ -30,12 +30,12 @@ func (c *call) leaseRepair(request *korvelv1.LeaseRepairRequest) (*korvelv1.Leas
 		}
 		response.LatestJoinSequence = member.Joins[len(member.Joins)-1].Sequence
 		row, isNeeded := view.GetGroup(c.id), response.LatestJoinSequence <= request.AfterSequence
+		acquire := coordinator.repairLease.Acquire
 		if request.OnlyForRebuild {
 			response.RestoreSequence, response.RemovedUsers = row.GetRebuild().GetRestoreSequence(), row.GetRebuild().GetRemovedUsers()
-			isNeeded = response.RestoreSequence != 0
+			isNeeded, acquire = response.RestoreSequence != 0, coordinator.repairLease.AcquireForRebuild
 		}
-		response.Granted = isNeeded &&
-			coordinator.repairLease.Acquire(c.caller.User, c.caller.DeviceKey, int(row.GetMemberCount()), time.Now())
+		response.Granted = isNeeded && acquire(c.caller.User, c.caller.DeviceKey, int(row.GetMemberCount()), time.Now())
 		return nil
 	})
 }
