@@ -17,7 +17,7 @@ The gateway holds such a commit once for the group, not for each session, so hol
 | A refreshing user gets all held commits at once | Each would otherwise cost that user's refresh a conflict |
 | Nothing is held from a user in 1,000 groups | 1,000 held commits of 6 KB take 1 s of a 50 Mbit/s link (calculated), which is the whole goal for a revocation |
 
-Only the chosen values were run.
+Only the chosen values were run. The fixed release time was wrong on full links; [push-bytes.md](push-bytes.md) replaces it.
 
 ## Result
 
