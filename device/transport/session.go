@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -94,7 +95,7 @@ func (s *Session) Reauthenticate() {
 func (s *Session) reauthenticate(expected *connection, attemptCount int) {
 	s.client.mutex.RLock()
 	defer s.client.mutex.RUnlock()
-	if conn := s.client.current; conn != nil && s.ctx.Err() == nil && (expected == nil || expected == conn) {
+	if conn := s.client.current; conn != nil && cmp.Or(conn.ctx.Err(), s.ctx.Err()) == nil && (expected == nil || expected == conn) {
 		s.authenticate(conn, attemptCount)
 	}
 }

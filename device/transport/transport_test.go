@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -190,4 +191,26 @@ func TestOnlyTheLatestAuthenticationIsRetried(t *testing.T) {
 	if count := attemptCount.Load(); count >= 2*authenticationCount {
 		t.Errorf("%d authentications took %d attempts, expected retries of only one", authenticationCount, count)
 	}
+}
+
+// The connection stays current while the client dials its successor.
+func TestAuthenticationIsNotRepeatedOnAnEndedConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var attemptCount atomic.Int32
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		client := &Client{ctx: ctx, current: startEchoStream(t).conn, sessions: map[uint32]*Session{}}
+		client.current.hello = &korvelv1.Hello{}
+		client.config.Observe = func(Attempt) {
+			if attemptCount.Add(1) > 1 {
+				cancel()
+			}
+		}
+		client.OpenSession("kofi", testKey, Handler{})
+		client.current.cancel(errReadTimeout)
+		time.Sleep(time.Second)
+		if attemptCount.Load() != 1 {
+			t.Errorf("%d authentications were attempted, expected 1", attemptCount.Load())
+		}
+	})
 }
