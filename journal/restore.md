@@ -65,7 +65,7 @@ Three nodes, with four shards, on one shared machine whose load average was 50 o
 | `resume` with 3,000 groups of two | 0.34 s |
 | From then until a lost revocation in those groups is done again, with the sibling's reconnection | 4.4 s |
 | `workloads/restore.toml` (741 devices, 4,228 memberships): from killing the nodes to serving, with 1 s of downtime | 1.7-2.0 s |
-| The same with 3,000 users (4,253 devices online, 60,243 memberships), before the last two fixes below | 7.8 and 5.9 s; the slowest send, across both restores, took 36 s |
+| The same with 3,000 users (4,253 devices online, 60,243 memberships), with a saturated load generator | 4.0 and 3.4 s. No call failed, and the slowest send took 9.3 s |
 
 `resume` reads every membership, so its time should grow with their number. It has not run on separate machines.
 
@@ -80,7 +80,13 @@ Three nodes, with four shards, on one shared machine whose load average was 50 o
 - With 3,000 users, one device reported a gap over two later messages. Its sibling had made an ordinary commit with a new credential
   before the rebuild, and the user's KeyPackages were still too old to replace that leaf (I3). A commit now starts the rebuild first.
   Removals and refreshes do not, so they keep that window, which lasts until the next upload of KeyPackages.
-- That run made 1.26 million authentication attempts. Each end of a session started one more loop of retries. Only the latest continues now.
+- That run made 1.26 million authentication attempts. Each end of a session started one more loop of retries. Only the latest continues now,
+  and the run makes 244,000, nearly all while the shards are fenced.
+- A second restore made all idle groups commit at once. When those commits became rebuilds, their leases expired under the load, and each
+  new holder repeated the work: up to 36 commits in one group, and 4,439 failed calls. Idle groups now keep their due time, a rebuild's
+  lease lasts at least 15 s, and a late holder stops. Restoring the *same* backup twice still makes online devices rebuild all their groups.
+- A test once found no fence after a copy by hand and the loss of all ledgers. A shard recorded that it had a ledger only with its second
+  tick, so a copy from its first second expected none. It now records that before it serves.
 
 ## Planted bugs
 

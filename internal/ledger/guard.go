@@ -223,15 +223,18 @@ func (g *guard) verifyAndServe(ctx context.Context, state *ledgerpb.State) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	current := newReplicator(ctx, g)
-	g.replicator.Store(current)
 	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	tasks.Go(current.runSenders)
+	if !state.IsReplicated && current.markReplicated(max(state.Position, 1)) != nil {
+		return
+	}
+	g.replicator.Store(current)
 	tasks.Go(func() { g.Service.RunLeader(ctx) })
 	tasks.Go(current.runTicks)
-	tasks.Go(current.runSenders)
 	g.releaseRequests("")
 	g.waitForFence(ctx, true)
-	cancel()
-	tasks.Wait()
 }
 
 // detectRollback compares state with the voters' copies. It needs the answers of a majority, and of all

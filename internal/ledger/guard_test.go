@@ -230,3 +230,14 @@ func TestTicksExpireEntries(t *testing.T) {
 		t.Fatalf("the copy has %v and error %v, expected entries 2 and 3", response, err)
 	}
 }
+
+// Otherwise a copy of the data from that moment would serve after the loss of all ledgers.
+func TestShardExpectsACopyOnceItHasServedARequest(t *testing.T) {
+	f := newFixture(t)
+	f.startNode(1)
+	f.startNode(2)
+	requireNoError(t, f.submitEntry(t.Context(), "a"))
+	if state := f.readStatus().State; !state.IsReplicated {
+		t.Fatalf("the state is %v, expected is_replicated", state)
+	}
+}

@@ -62,8 +62,22 @@ func (r *replicator) waitForMajority(ctx context.Context) error {
 	if err != nil {
 		return errLeadershipEnded
 	}
+	return r.waitForPosition(ctx, status.State.LastIndex)
+}
+
+// markReplicated records that a majority has a copy, so that the data never again serves without one.
+func (r *replicator) markReplicated(position uint64) error {
+	if err := r.waitForPosition(r.ctx, position); err != nil {
+		return err
+	}
+	tick := &ledgerpb.Command{Body: &ledgerpb.Command_Tick{Tick: &ledgerpb.Tick{IsReplicated: true}}}
+	_, err := r.guard.executeCommand(r.ctx, tick)
+	return err
+}
+
+func (r *replicator) waitForPosition(ctx context.Context, position uint64) error {
 	for {
-		isStored, progressed := r.requestPosition(status.State.LastIndex)
+		isStored, progressed := r.requestPosition(position)
 		if isStored {
 			return nil
 		}
@@ -109,13 +123,11 @@ func (r *replicator) runTicks() {
 		if err != nil {
 			continue
 		}
-		isReplicated, _ := r.requestPosition(status.State.Position)
-		if r.guard.needsTick.Load() {
-			delay = tickInterval
-		} else if status.State.IsReplicated || !isReplicated {
+		if r.requestPosition(status.State.Position); !r.guard.needsTick.Load() {
 			continue
 		}
-		tick := &ledgerpb.Command{Body: &ledgerpb.Command_Tick{Tick: &ledgerpb.Tick{IsReplicated: isReplicated}}}
+		delay = tickInterval
+		tick := &ledgerpb.Command{Body: &ledgerpb.Command_Tick{Tick: &ledgerpb.Tick{}}}
 		if status, err := r.guard.executeCommand(r.ctx, tick); err == nil {
 			r.requestPosition(status.State.Position)
 		}
