@@ -156,7 +156,7 @@ run waited over 60 s. That misses the goal of 5 s.
 - **Serving the oldest message first.** After seconds in the queue, 15% of sends had lost their epoch, and their refusals carried 1.3 MB/s of records that the devices already had.
 - **A target of 25 ms for messages, with windows as small as 4.** It met every goal in the model, in which a message has a fixed cost. `overload.toml` revoked in at most 1.0 s. But on an idle machine the
   closed loop fell from 244,000, 340,000 and 309,000 messages a second to 161,000, 167,000 and 178,000, in a build with other changes too. On nine machines, a steady 50 to 70 ms that the sends
-  did not cause held the windows at their minimum. The target is 150 ms again, with a minimum of 32. So under an overload of processors a revocation's request waits about 250 ms
+  did not cause held the windows at their minimum. The target is 150 ms again, with a minimum of 32. So under an overload of processors a revocation's request takes 4.5 times as long
   in the model, which misses the goal of twice its idle time. That needs a measure of the processors' own queue, not of latency.
 
 ## Each controller switched off
@@ -186,6 +186,23 @@ Server cores at 40,000 messages a second, `benchmarks/throughput` with 10,000 gr
 | `rawsocket` | 4.09, 4.70, 3.97 | 10.4-10.9 | Yes |
 
 169307f took 3.86, 2.88 and 3.28 cores in the same runs.
+
+## The final targets
+
+Three alternating runs on an otherwise idle machine of 32 cores. The later build has many other changes, and ran its four workloads at the same time,
+where 169307f ran one. Its lower throughput on one core is therefore not attributed to a cause.
+
+| | 169307f | 952572d |
+|---|---|---|
+| Closed loop, thousand messages a second | 231, 299, 321 | 249, 220, 258 |
+| Three nodes on one core, offered 4,500 messages and 1,500 commits a second: slowest revocation, s | 3.6, 6.5, 2.5 | 1.4, 1.1, 1.0 |
+| Messages a second there | 3,102; 2,636; 3,676 | 1,340; 1,968; 1,943 |
+| Commits a second there | 1,320; 1,241; 1,455 | 466; 642; 632 |
+| Latency normal after a kill; a pause, s | | 0, 0, 0; 1.0, 1.0, 1.0 |
+| After a node; a zone is cut off, s | | 2.0, 2.0, 1.9; 1.0, 2.0, 5.0 |
+| 300 groups done with no fault: median; maximum of 4, s | | 0.6, 0.5, 0.5; 0.8, 0.5, 0.5 |
+| The same with links at a third of the traffic | | 0.9, 1.0, 1.3; 2.9, 4.5, 3.0 |
+| Deliveries a second there, of about 2,300 at a third of the unlimited rate | | 1,600; 1,317; 1,521 |
 
 ## Traces
 
