@@ -73,12 +73,12 @@ The same run with this queue and the smaller tree cache, but also with changes t
 fewer than 1,700 goroutines and 0.1 to 0.8 core-seconds of assists in each 10 s after the kill. The
 restarted node spent about one core in Apply on uncached groups, and half a core on heads once it led shards.
 
-## Bars of groups that are never created
+## Fences of groups that are never created
 
-The next epoch deletes a group's bars, so those of a refused creation stayed for ever. Deleting them
+The next epoch deletes a group's fences, so those of a refused creation stayed for ever. Deleting them
 after a delay is not enough for I5: a delayed reply to `ResolveJoin` could close the intent of a later
 copy of the same request. The intent of a creation therefore includes the shard's clock, and Apply
-refuses a creation whose clock has passed the retention cutoff. The bars expire with the records.
+refuses a creation whose clock has passed the retention cutoff. The fences expire with the records.
 
 ## The clock of retention
 

@@ -29,8 +29,8 @@ and losing it costs each waiter one more attempt.
 The router resends a request whose reply was lost, so two copies of a commit can be in flight. If
 one copy is refused because of a reservation, the other could be applied after the reservation
 expires, when the device has already deleted that commit's secrets. A commit that is refused while
-its epoch is open is therefore barred through the log. The bar's hash covers the Welcome too, because
-a commit that only adds members is deterministic and would otherwise stay barred when it is rebuilt.
+its epoch is open is therefore fenced through the log. The fence's hash covers the Welcome too, because
+a commit that only adds members is deterministic and would otherwise stay fenced when it is rebuilt.
 
 ## Failure: priority inversion under overload
 
@@ -43,7 +43,7 @@ Refreshes had their own workers, but an ordinary commit held its group's lock wh
 an ordinary worker. That queue was unbounded and kept requests whose callers had timed out and
 retried. A refresh waited for the whole queue once for each retry ahead of it.
 
-Now validation, bars and the reading of missed records happen outside the lock, a request leaves
+Now validation, fences and the reading of missed records happen outside the lock, a request leaves
 the ordinary queue after 1 s with `OVERLOADED`, and tree reads for a stale leaf use the refresh
 workers. `TestOverloadIsShedAndDoesNotDelayARefresh` keeps the case.
 

@@ -29,7 +29,7 @@ and that a reliable network would make the index equal to the groups' rows.
 | The eight default ones, 3 to 5 client actions | 6,989 | 73,674 | 0 |
 | The three of `-large-interleavings`, 6 actions | 191,897 | 2,781,157 | 0 |
 
-As a control, a `ResolveJoin` that bars nothing is caught.
+As a control, a `ResolveJoin` that fences nothing is caught.
 
 ## A KeyPackage after a lost epoch
 

@@ -30,7 +30,8 @@ func TestCacheValidatesOnceForAllMembers(t *testing.T) {
 			}
 		})
 	}
-	if receivers.Wait(); validationCount.Load() != 1 {
+	receivers.Wait()
+	if validationCount.Load() != 1 {
 		t.Fatalf("commit was validated %d times", validationCount.Load())
 	}
 }
@@ -39,10 +40,12 @@ func TestCacheReleasesUnusedTree(t *testing.T) {
 	member, config := newDefaultTestGroup(t, 3).members[0], &Config{Cache: NewCache(64)}
 	for range 2 {
 		tree := requireValue(ParseTree(config, member.Context(), requireValue(member.Tree().Marshal())))
-		if runtime.GC(); config.Cache.FindTree(member.Context()) != tree {
+		runtime.GC()
+		if config.Cache.FindTree(member.Context()) != tree {
 			t.Fatal("the cache lacks a tree that is in use")
 		}
-		if runtime.GC(); config.Cache.FindTree(member.Context()) != nil {
+		runtime.GC()
+		if config.Cache.FindTree(member.Context()) != nil {
 			t.Fatal("the cache retains an unused tree")
 		}
 	}

@@ -40,7 +40,8 @@ func TestExternalSenderRemovesMember(t *testing.T) {
 	}
 	proposal := signProposal(0, g.externalSenderKey, NewRemoveProposal(1))
 	g.commit(2, CommitOptions{References: []*Message{proposal}})
-	if g.checkAgreement(); len(g.members) != 2 {
+	g.checkAgreement()
+	if len(g.members) != 2 {
 		t.Fatalf("%d members remain", len(g.members))
 	}
 	_, err := g.server.VerifyProposal(proposal)

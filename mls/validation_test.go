@@ -24,7 +24,8 @@ func invertLastBit(data []byte) []byte {
 // valid leaf signature, message signature and membership tag.
 func signModifiedCommit(t *testing.T, member *Group, modify func(*Commit)) *Message {
 	commit := reparseMessage(requireValue(member.Commit(CommitOptions{})).Message).Public.Commit
-	if modify(commit); commit.Path != nil {
+	modify(commit)
+	if commit.Path != nil {
 		leaf := ownLeaf{LeafNode: commit.Path.Leaf, signatureKeyPair: member.signatureKey}
 		requireNoError(t, leaf.sign(member.suite(), member.Context().GroupID, member.OwnIndex()))
 	}
@@ -98,7 +99,8 @@ func TestServiceAndMembersRejectInvalidCommits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			message := signModifiedCommit(t, g.members[0], func(c *Commit) {
 				// An Add changes the copath, so the original path would be the first error.
-				if test.modify(c); len(c.Proposals) == 1 && c.Proposals[0].Proposal != nil && c.Proposals[0].Proposal.Type == ProposalAdd {
+				test.modify(c)
+				if len(c.Proposals) == 1 && c.Proposals[0].Proposal != nil && c.Proposals[0].Proposal.Type == ProposalAdd {
 					c.Path = nil
 				}
 			})

@@ -56,7 +56,8 @@ func TestParallelOutOfOrderGenerationsLeaveNoRetainedSecret(t *testing.T) {
 				if !bytes.Equal(mustSucceed(receiver.deriveOperationSecret(operation, nil)), mustSucceed(sender.deriveOperationSecret(operation, nil))) {
 					t.Errorf("secrets of generation %d differ", operation.Generation)
 				}
-				if tablet.keyring.Consume(operation); index%101 == 0 && tablet.keyring.SaveChanges(tablet.saveRecords) != nil {
+				tablet.keyring.Consume(operation)
+				if index%101 == 0 && tablet.keyring.SaveChanges(tablet.saveRecords) != nil {
 					t.Error("SaveChanges failed")
 				}
 			}

@@ -112,7 +112,8 @@ func TestUnderivableLeafIsReportedAndReplaced(t *testing.T) {
 			info, secrets, err := laptop.keyring.beginLeafOperation(laptop.reserveGeneration(), shared.Context(), mls.LeafSourceCommit)
 			requireError(t, err, nil)
 			leaf := info.epoch.buildLeafIdentity(secrets.EncryptionKey)
-			if test.modify(&info, &leaf, secrets.PathSecret); leaf.Extensions == nil {
+			test.modify(&info, &leaf, secrets.PathSecret)
+			if leaf.Extensions == nil {
 				leaf.Extensions = mustSucceed(info.buildExtensions(leaf.EncryptionKey.Public))
 			}
 			commit := mustSucceed(shared.Commit(mls.CommitOptions{Leaf: leaf, PathSecret: secrets.PathSecret}))

@@ -72,7 +72,8 @@ func main() {
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := b.runStages(ctx)
-	if stop(); b.cluster != nil {
+	stop()
+	if b.cluster != nil {
 		err = errors.Join(err, b.cluster.Close())
 	}
 	if err != nil {

@@ -96,7 +96,8 @@ func (l *segmentLayout) writeCheckpoint(batch *pebble.Batch) {
 func (l *segmentLayout) visitRecords(offsets []byte, visit func([]byte) bool) bool {
 	record := make([]byte, recordBytes)
 	for end := len(offsets); end > 0; end -= 8 {
-		if must(l.file.ReadAt(record, int64(binary.BigEndian.Uint64(offsets[end-8:])))); !visit(record) {
+		must(l.file.ReadAt(record, int64(binary.BigEndian.Uint64(offsets[end-8:]))))
+		if !visit(record) {
 			return false
 		}
 	}

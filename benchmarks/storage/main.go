@@ -108,7 +108,8 @@ func fetchRecords(db *pebble.DB, records layout, group uint32, head uint64) {
 	for iterator.Last(); iterator.Valid() && records.visitRecords(must(iterator.ValueAndErr()), checkRecord); {
 		iterator.Prev()
 	}
-	if checkError(iterator.Close()); expected != cursor {
+	checkError(iterator.Close())
+	if expected != cursor {
 		panic(fmt.Sprintf("record %d of group %d is missing or wrong", expected, group))
 	}
 }

@@ -1,5 +1,5 @@
 // Command korvel-sim runs workloads against a Korvel cluster and checks the recorded client
-// histories against the promises P1-P8. See docs/workloads.md.
+// histories against the promises P1-P9. See docs/workloads.md.
 package main
 
 import (
@@ -29,7 +29,8 @@ func main() {
 	limitResources()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
-	if stop(); err == nil {
+	stop()
+	if err == nil {
 		return
 	}
 	fmt.Fprintln(os.Stderr, "korvel-sim:", err)

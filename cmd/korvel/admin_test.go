@@ -169,7 +169,8 @@ func TestUnknownSubcommandFails(t *testing.T) {
 	for _, name := range []string{"admin", "cluster", "device", "membership"} {
 		root := newRootCommand()
 		root.SetOut(t.Output())
-		if root.SetArgs([]string{name, "misspelled"}); root.Execute() == nil {
+		root.SetArgs([]string{name, "misspelled"})
+		if root.Execute() == nil {
 			t.Errorf("korvel %s misspelled succeeded", name)
 		}
 	}

@@ -28,7 +28,8 @@ func TestMembershipCommands(t *testing.T) {
 			command.SilenceUsage, command.SilenceErrors = true, true
 			command.SetOut(output)
 			command.SetArgs(append(arguments, "--config", nodes[0].ConfigPath))
-			if fmt.Fprint(output, command.ExecuteContext(t.Context())); strings.Contains(output.String(), expected) {
+			fmt.Fprint(output, command.ExecuteContext(t.Context()))
+			if strings.Contains(output.String(), expected) {
 				return
 			} else if time.Now().After(deadline) {
 				t.Fatalf("%v printed %q, expected %q", arguments, output, expected)

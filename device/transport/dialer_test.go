@@ -58,7 +58,8 @@ func TestClientLeavesIsolatedNodeUnlessAllAreIsolated(t *testing.T) {
 		for range 8 {
 			client := Dial(config)
 			_, err := client.OpenSession("kofi", testKey, Handler{}).Call(t.Context(), sendRequest)
-			if client.Close(); korvelv1.GetErrorCode(err) != other.handleSend(nil) {
+			client.Close()
+			if korvelv1.GetErrorCode(err) != other.handleSend(nil) {
 				t.Fatalf("the call returned %v, expected %v", err, other.handleSend(nil))
 			}
 		}

@@ -34,8 +34,8 @@ type model struct {
 	usedRefs  []string
 	trace     []string
 	violation error
-	// disableBars plants a bug: the group answers ResolveJoin without barring the attempt.
-	disableBars bool
+	// disableFences plants a bug: the group answers ResolveJoin without fencing the attempt.
+	disableFences bool
 }
 
 // action is something that a client does once. It returns false if it is not possible yet.
@@ -152,7 +152,7 @@ func (m *model) admitCommit(name string, groupIndex int, keyPackageRef string, c
 func (m *model) resolveAttempt(attempt *servicepb.JoinAttempt) {
 	before := m.groupStore.Clone()
 	m.applyGroupCommand(&grouppb.Command{Body: &grouppb.Command_Resolve{Resolve: &grouppb.Resolve{Attempts: []*servicepb.JoinAttempt{attempt}}}})
-	if m.disableBars {
+	if m.disableFences {
 		m.groupStore = before
 	}
 }

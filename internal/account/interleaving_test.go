@@ -66,11 +66,11 @@ func TestInterleavingsKeepPromises(t *testing.T) {
 	}
 }
 
-func TestInterleavingsDetectMissingBar(t *testing.T) {
+func TestInterleavingsDetectMissingFence(t *testing.T) {
 	initial := newModel(t)
-	initial.disableBars = true
+	initial.disableFences = true
 	if err := newExploration([]action{addAction, revokeAction}).visitState(initial); err == nil {
-		t.Fatal("the exploration found no violation although ResolveJoin barred nothing")
+		t.Fatal("the exploration found no violation although ResolveJoin fenced nothing")
 	}
 }
 

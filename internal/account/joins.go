@@ -150,7 +150,7 @@ func (e *editor) recordIntent(join *servicepb.PrepareJoin, inviter *servicepb.In
 }
 
 // closeIntent deletes intent. membership is the group's statement from after the attempt was
-// applied or barred. Only an unchanged membership proves that the KeyPackage is still unused.
+// applied or fenced. Only an unchanged membership proves that the KeyPackage is still unused.
 func (e *editor) closeIntent(intent *accountpb.Intent, membership *korvelv1.Membership) {
 	join := intent.Join
 	e.store.Delete(buildIntentKey(e.user, join.Attempt))

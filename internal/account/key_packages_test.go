@@ -51,7 +51,7 @@ func TestRevocationVoidsEveryKeyPackage(t *testing.T) {
 	requireEqual(t, "KeyPackage rows", f.countRows(tableKeyPackage, tablePool, tableClaim), 0)
 }
 
-func TestBarredAttemptReleasesItsKeyPackage(t *testing.T) {
+func TestFencedAttemptReleasesItsKeyPackage(t *testing.T) {
 	f := newFixture(t)
 	f.requireSuccess(f.uploadKeyPackages(0, "a"))
 	f.requireClaim("1", "a")

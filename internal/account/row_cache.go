@@ -41,7 +41,8 @@ func (s *cachingStore) Get(key []byte) ([]byte, bool) {
 }
 
 func (s *cachingStore) Set(key, value []byte) {
-	if s.Store.Set(key, value); isCachedKey(key) {
+	s.Store.Set(key, value)
+	if isCachedKey(key) {
 		s.cacheRow(key, bytes.Clone(value))
 	}
 }
@@ -53,7 +54,8 @@ func (s *cachingStore) Delete(key []byte) {
 
 // DeleteRange requires a range within one table.
 func (s *cachingStore) DeleteRange(start, end []byte) {
-	if s.Store.DeleteRange(start, end); isCachedKey(start) {
+	s.Store.DeleteRange(start, end)
+	if isCachedKey(start) {
 		clear(s.rows)
 	}
 }

@@ -112,7 +112,8 @@ func TestListsAreMergedAcrossShards(t *testing.T) {
 		requireNoError(t, err)
 	}
 	found, err := client.FindUsers(ctx, &korvelv1.FindUsersRequest{Prefix: "listed-", Limit: 5})
-	if requireNoError(t, err); !slices.Equal(found.Users, users[:5]) {
+	requireNoError(t, err)
+	if !slices.Equal(found.Users, users[:5]) {
 		t.Errorf("users are %q, expected %q", found.Users, users[:5])
 	}
 	var audited []string
@@ -126,7 +127,8 @@ func TestListsAreMergedAcrossShards(t *testing.T) {
 		}
 		isLastPage = len(page.Entries) == 0
 	}
-	if slices.Sort(audited); !slices.Equal(audited, users) {
+	slices.Sort(audited)
+	if !slices.Equal(audited, users) {
 		t.Errorf("audit log has enrolments of %q, expected %q", audited, users)
 	}
 }

@@ -114,7 +114,8 @@ func TestRollingRestartFailsNoCall(t *testing.T) {
 		c.startNode(id)
 		c.waitUntilHealthy()
 	}
-	if w.stopAndVerify(); w.failureCount.Load() != 0 {
+	w.stopAndVerify()
+	if w.failureCount.Load() != 0 {
 		t.Errorf("%d calls failed, expected 0", w.failureCount.Load())
 	}
 }
@@ -217,7 +218,8 @@ func (c *testCluster) stopAtRandom(random *rand.Rand, id shard.NodeID, mayReboot
 }
 
 func (c *testCluster) healNode(id shard.NodeID) {
-	if c.setBlocked(id, false, false); c.machines[id].node == nil {
+	c.setBlocked(id, false, false)
+	if c.machines[id].node == nil {
 		c.startNode(id)
 	}
 }

@@ -167,7 +167,8 @@ func TestOldDiskAndLaggingReplicaDoNotServe(t *testing.T) {
 			c.killNode(lagging)
 			w.waitForProgress()
 			c.killNode(a)
-			if c.killNode(b); test.isReboot {
+			c.killNode(b)
+			if test.isReboot {
 				c.cutPower(b)
 			}
 			if c.machines[b].disk = oldDisk; test.isEmpty {

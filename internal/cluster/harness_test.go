@@ -147,7 +147,8 @@ func (c *testCluster) killNode(id shard.NodeID) {
 func (c *testCluster) cutPower(ids ...shard.NodeID) {
 	for _, id := range ids {
 		m := c.machines[id]
-		if c.addresses.Delete(id); m.node != nil {
+		c.addresses.Delete(id)
+		if m.node != nil {
 			m.node.transport.Close()
 		}
 		m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(2), RNG: c.random})

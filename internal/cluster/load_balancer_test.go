@@ -65,7 +65,8 @@ func TestLoadBalancerIgnoresModerateLoadAndMovingShards(t *testing.T) {
 	for peakUtilization, observed := range map[float64]observations{0.5: observeSettled(topology, nil), 1: moving} {
 		next := topology.buildNextVersion()
 		load, _ := simulateLoad(topology, peakUtilization, noise)
-		if balanceLoad(next, observed, load); !computeDelta(topology, next).isEmpty() {
+		balanceLoad(next, observed, load)
+		if !computeDelta(topology, next).isEmpty() {
 			t.Errorf("the topology changed at utilization %v", peakUtilization)
 		}
 	}

@@ -90,7 +90,8 @@ func newPlanner(topology *Topology, getLiveness func(shard.NodeID) Liveness) *pl
 
 func (p *planner) addLoad(id shard.ID, delta int) {
 	for index, node := range p.topology.Targets[id] {
-		if p.nodes[node].replicas.add(id, delta); index == 0 {
+		p.nodes[node].replicas.add(id, delta)
+		if index == 0 {
 			p.nodes[node].leaders.add(id, delta)
 		}
 		for _, other := range p.topology.Targets[id] {

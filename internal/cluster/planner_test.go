@@ -40,7 +40,8 @@ func observeSettled(topology *Topology, liveness map[shard.NodeID]Liveness) obse
 func planUntilStable(t *testing.T, topology *Topology, liveness map[shard.NodeID]Liveness) *Topology {
 	for range 1000 {
 		next := topology.buildNextVersion()
-		if planMoves(next, observeSettled(topology, liveness)); maps.EqualFunc(next.Targets, topology.Targets, slices.Equal) {
+		planMoves(next, observeSettled(topology, liveness))
+		if maps.EqualFunc(next.Targets, topology.Targets, slices.Equal) {
 			return next
 		}
 		for id, targets := range next.Targets {

@@ -44,7 +44,8 @@ func (c *compromisedDevice) submitOuterCommit(commit *mls.Message, info *mls.Gro
 	response, err := c.session.Call(c.ctx, &korvelv1.Request{GroupId: c.group[:], Body: &korvelv1.Request_Commit{
 		Commit: &korvelv1.CommitRequest{Commit: commit.Marshal(), GroupInfo: info.Marshal()},
 	}})
-	if c.requireNoError(err); response.GetCommit().GetSequence() == 0 {
+	c.requireNoError(err)
+	if response.GetCommit().GetSequence() == 0 {
 		c.Fatalf("commit was not accepted: %v", response)
 	}
 }
@@ -202,7 +203,8 @@ func TestRevocationAfterUndetectableMisuse(t *testing.T) {
 
 			h.requireSuccess(phone.Revoke(h.ctx, laptop.ID()))
 			status, err := phone.WatchRevocation(h.ctx, laptop.ID(), nil)
-			if h.requireNoError(err); status.RefreshedCount != 1 {
+			h.requireNoError(err)
+			if status.RefreshedCount != 1 {
 				t.Fatalf("status is %v, expected one refreshed group", status)
 			}
 			for _, member := range []*fixture.Device{colleague, phone, tablet} {

@@ -88,7 +88,8 @@ func (g *group) applySubmittedQueue(c *connection, levelBit uint32) {
 		err = g.updateActive(func(t *transaction) error { return t.applyQueuedRecords(0) })
 		c.goroutines.Done()
 	}
-	if g.submittedLevels.And(^levelBit); err != nil {
+	g.submittedLevels.And(^levelBit)
+	if err != nil {
 		g.device.scheduleTask(&g.followTask, g.followLog)
 	} else {
 		g.schedule()

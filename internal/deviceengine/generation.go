@@ -172,7 +172,8 @@ func (d *Device) consumeIfRefused(operation *virtualclient.Operation, err error)
 
 // consumeOperation deletes the secret of operation from memory at once, and from the store soon.
 func (d *Device) consumeOperation(operation *virtualclient.Operation) {
-	if d.keyring.Consume(operation); operation != nil && d.writer != nil {
+	d.keyring.Consume(operation)
+	if operation != nil && d.writer != nil {
 		d.scheduleTask(&d.keyringTask, func(ctx context.Context) error {
 			defer d.saveKeyring()
 			return backoff.Sleep(ctx, keyringSaveDelay)

@@ -171,8 +171,8 @@ func (v groupView) getLeafCount() uint64 {
 	return max(v.revocationCount, v.acceptedCount, v.membership.GetRevocationCount())
 }
 
-// getUpkeepTime returns when, in Unix milliseconds, the group needs a background commit.
-func (v groupView) getUpkeepTime() (dueTime int64, isNeeded bool) {
+// getMaintenanceTime returns when, in Unix milliseconds, the group needs a background commit.
+func (v groupView) getMaintenanceTime() (dueTime int64, isNeeded bool) {
 	if v.status == statusActive {
 		dueTime = cmp.Or(v.repairTime, v.updateTime)
 		return dueTime, dueTime != 0
@@ -190,7 +190,7 @@ type group struct {
 
 	// commitMutex serialises this device's commits, except refreshes and repairs, which wait for nothing.
 	commitMutex, joinMutex, rebuildMutex contextMutex
-	followTask, upkeepTask, repairTask   task
+	followTask, maintenanceTask, repairTask   task
 	// refusalMutex lets one sender at a time wait for a seal's end or make a deposit. depositCount counts those.
 	refusalMutex contextMutex
 	depositCount atomic.Uint32
@@ -220,7 +220,7 @@ type group struct {
 	queue []*korvelv1.Record
 	// sendWindow is nil while no Send is running.
 	sendWindow *sendWindow
-	// timerTime is the due time of the latest upkeep timer.
+	// timerTime is the due time of the latest maintenance timer.
 	timerTime int64
 	// lossCount counts the recent losses of the state, for the backoff between resyncs.
 	lossCount uint8
@@ -304,17 +304,17 @@ func (g *group) schedule() {
 		return
 	}
 	d.refresher.reportGroup(g, view)
-	if dueTime, isNeeded := view.getUpkeepTime(); isNeeded {
-		g.scheduleUpkeep(dueTime)
+	if dueTime, isNeeded := view.getMaintenanceTime(); isNeeded {
+		g.scheduleMaintenance(dueTime)
 	}
 }
 
-func (g *group) scheduleUpkeep(dueTime int64) {
+func (g *group) scheduleMaintenance(dueTime int64) {
 	delay := time.UnixMilli(dueTime).Sub(g.device.clock.readTime())
 	if delay <= 0 && g.getView().isLockedOut() {
 		g.device.scheduleTask(&g.repairTask, g.repairGroup)
 	} else if delay <= 0 {
-		g.device.scheduleTask(&g.upkeepTask, g.runUpkeep)
+		g.device.scheduleTask(&g.maintenanceTask, g.runMaintenance)
 	} else if delay <= maintenanceInterval {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()

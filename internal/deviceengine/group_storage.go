@@ -84,7 +84,8 @@ type stateCache struct {
 
 // cacheState lists g, whose stateMutex is held, and unloads old states beyond MaxLoadedGroups.
 func (g *group) cacheState() {
-	if g.isReused.Store(g.isCached); g.isCached || g.state.mls == nil || g.device.writer == nil {
+	g.isReused.Store(g.isCached)
+	if g.isCached || g.state.mls == nil || g.device.writer == nil {
 		return
 	}
 	c := &g.device.stateCache

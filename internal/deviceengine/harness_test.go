@@ -141,7 +141,8 @@ func (h *harness) receiveEvent(d *fixture.Device, kind deviceengine.EventKind) d
 	h.Helper()
 	for {
 		event, err := d.Receive(h.ctx)
-		if h.requireNoError(err); event.Kind == kind {
+		h.requireNoError(err)
+		if event.Kind == kind {
 			return event
 		}
 	}

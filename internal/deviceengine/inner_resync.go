@@ -103,7 +103,8 @@ func (a *account) syncEpochs(ctx context.Context) error {
 		if readLocked(a, needsResync) {
 			err = a.ensureCredential(ctx)
 		}
-		if a.operationMutex.unlock(); err != nil {
+		a.operationMutex.unlock()
+		if err != nil {
 			return err
 		}
 	}

@@ -40,8 +40,8 @@ func TestLastMemberLeaves(t *testing.T) {
 
 func TestAllMembersLeave(t *testing.T) {
 	h := newHarness(t)
-	withoutUpkeep := func(config *deviceengine.Config) { config.Hooks.DisableRefresh = true }
-	first, second := h.enrolUser(withoutUpkeep), h.enrolUser(withoutUpkeep)
+	withoutMaintenance := func(config *deviceengine.Config) { config.Hooks.DisableRefresh = true }
+	first, second := h.enrolUser(withoutMaintenance), h.enrolUser(withoutMaintenance)
 	group := h.createGroup(first, second)
 	h.requireNoError(errors.Join(first.LeaveGroup(h.ctx, group), second.LeaveGroup(h.ctx, group), first.SyncGroup(h.ctx, group)))
 	h.requireSuccess(first.UpdateLeaf(h.ctx, group))

@@ -55,7 +55,8 @@ func TestLowerSlotCountAppliesToQueuedJobs(t *testing.T) {
 			t.Errorf("SetSlotCount returned %d, expected 3", previous)
 		}
 		for finishedCount, expected := range [jobCount]int32{3, 2, 1, 1, 1, 1, 1, 1} {
-			if synctest.Wait(); runningCount.Load() != expected {
+			synctest.Wait()
+			if runningCount.Load() != expected {
 				t.Errorf("%d jobs run after %d have finished, expected %d", runningCount.Load(), finishedCount, expected)
 			}
 			release <- struct{}{}

@@ -21,11 +21,11 @@ const (
 	keyPackageRetention = 90 * 24 * time.Hour
 )
 
-// runUpkeep is the background work that resyncs, rejoins after an eviction, commits the service's
+// runMaintenance is the background work that resyncs, rejoins after an eviction, commits the service's
 // proposals and updates the own leaf, each when it is due.
-func (g *group) runUpkeep(ctx context.Context) error {
+func (g *group) runMaintenance(ctx context.Context) error {
 	isObsolete := func(view groupView) bool {
-		dueTime, isNeeded := view.getUpkeepTime()
+		dueTime, isNeeded := view.getMaintenanceTime()
 		// A stale leaf is left to the refresh, which may be a sibling's.
 		return !isNeeded || dueTime > g.device.clock.readTime().UnixMilli() || view.isStale(g.device.account.revocationCount.Load())
 	}

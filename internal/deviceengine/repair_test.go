@@ -67,7 +67,8 @@ func (g *lockedGroup) submitMalformedWelcome() {
 func (g *lockedGroup) acquireRepairLease() {
 	request := &korvelv1.LeaseRepairRequest{AfterSequence: g.Groups[g.group].Sequence}
 	response, err := g.session.Call(g.ctx, &korvelv1.Request{GroupId: g.group[:], Body: &korvelv1.Request_LeaseRepair{LeaseRepair: request}})
-	if g.requireNoError(err); !response.GetRepairLease().GetGranted() {
+	g.requireNoError(err)
+	if !response.GetRepairLease().GetGranted() {
 		g.Fatal("the repair lease was refused")
 	}
 }

@@ -66,7 +66,8 @@ func TestCommitWritesAFractionOfTheTree(t *testing.T) {
 		t.Errorf("a commit wrote %d bytes for a tree of %d bytes", commitBytes, treeBytes)
 	}
 	members, err := follower.ListMembers(group)
-	if h.requireNoError(err); !slices.Equal(members[1:], users[commitCount:]) {
+	h.requireNoError(err)
+	if !slices.Equal(members[1:], users[commitCount:]) {
 		t.Errorf("group has %d members, expected %d", len(members), memberCount-commitCount)
 	}
 	h.requireDelivery(group, follower, committer)
@@ -86,7 +87,8 @@ func TestStoredTreeGrowsAndShrinks(t *testing.T) {
 	group, users := h.createGroup(committer, follower), h.enrolOfflineUsers(committer, 40)
 	for index, user := range users {
 		h.requireSuccess(committer.AddMembers(h.ctx, group, user))
-		if h.requireDelivery(group, follower, committer); index%7 == 0 {
+		h.requireDelivery(group, follower, committer)
+		if index%7 == 0 {
 			follower = h.reopenDevice(follower, follower.Config.Store)
 		}
 	}

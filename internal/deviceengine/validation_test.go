@@ -104,7 +104,8 @@ func TestForgedInnerExternalCommitIsRefused(t *testing.T) {
 		t.Errorf("Sync returned %v, expected ErrUnauthorizedCommit", err)
 	}
 	after, err := phone.ExportSecrets()
-	if h.requireNoError(err); after.Inner != before.Inner {
+	h.requireNoError(err)
+	if after.Inner != before.Inner {
 		t.Error("the inner group changed")
 	}
 }

@@ -22,7 +22,8 @@ func TestWelcomesAndCommitsSurviveLostConnections(t *testing.T) {
 	receivedCounts := map[string]int{}
 	for receivedCounts[last.Text] < len(s.groups) {
 		event, err := phone.Receive(s.ctx)
-		if s.requireNoError(err); event.Kind == deviceengine.EventGap {
+		s.requireNoError(err)
+		if event.Kind == deviceengine.EventGap {
 			t.Fatalf("records were dropped: %+v", event)
 		}
 		receivedCounts[string(event.Plaintext)]++

@@ -36,7 +36,8 @@ func TestClientsLeaveFileDescriptorsAndMoveToAnotherNode(t *testing.T) {
 	_, err = last.Read(make([]byte, 1))
 	s.requireErrorIs(err, io.EOF)
 	files, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", full.GetProcessID()))
-	if s.requireNoError(err); len(files) > fileLimit*3/4 {
+	s.requireNoError(err)
+	if len(files) > fileLimit*3/4 {
 		t.Errorf("the node has %d open files, expected at most %d", len(files), fileLimit*3/4)
 	}
 	client := s.Dial(transport.Config{PreferredAddress: full.ClientAddress})

@@ -42,7 +42,8 @@ func TestDebugLogsAreJSONWithoutTokens(t *testing.T) {
 	for _, n := range s.Cluster.Nodes() {
 		s.requireNoError(n.Kill())
 		log, err := os.ReadFile(n.LogPath)
-		if s.requireNoError(err); len(log) == 0 {
+		s.requireNoError(err)
+		if len(log) == 0 {
 			t.Errorf("the log of node %d is empty", n.ID)
 		}
 		for line := range bytes.Lines(log) {

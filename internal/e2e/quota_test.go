@@ -53,7 +53,8 @@ func TestByteQuotaStopsAFloodButNotARevocation(t *testing.T) {
 		group, err := flooder.CreateGroup(s.ctx)
 		s.requireNoError(err)
 		sentBytes, err := sendUntilQuota(s.ctx, flooder, []deviceengine.GroupID{group}, maxBytes)
-		if s.requireNoError(err); sentBytes < quotaBytes || sentBytes > maxBytes {
+		s.requireNoError(err)
+		if sentBytes < quotaBytes || sentBytes > maxBytes {
 			t.Fatalf("the service stored %d bytes, expected %d to %d", sentBytes, quotaBytes, maxBytes)
 		}
 	}

@@ -120,7 +120,8 @@ func TestDefaultLimitsAdmitRefreshOfLargeAccount(t *testing.T) {
 		for index := range groupCount {
 			s.sendRequest(buildCommit(buildGroupID(index), 4<<10))
 		}
-		if synctest.Wait(); len(b.listServed()) != groupCount {
+		synctest.Wait()
+		if len(b.listServed()) != groupCount {
 			t.Fatalf("%d commits are in flight, expected %d", len(b.listServed()), groupCount)
 		}
 	})
@@ -226,7 +227,8 @@ func TestFetchBurstIsNeitherShedNorQueuedAtShards(t *testing.T) {
 			ids[s] = append(ids[s], s.sendRequest(buildGetJoin(id)))
 		}
 		for range 450 {
-			if time.Sleep(10 * time.Millisecond); len(queue) > 5000 {
+			time.Sleep(10 * time.Millisecond)
+			if len(queue) > 5000 {
 				t.Fatalf("%d requests are queued at the shards", len(queue))
 			}
 			for range min(100, len(queue)) {

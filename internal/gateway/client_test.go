@@ -86,7 +86,8 @@ func (c *testClient) WriteFrame(encoded []byte) error {
 	case <-c.ctx.Done():
 		return io.EOF
 	}
-	if c.receivedBytes.Add(int64(len(encoded))); c.bytesPerSecond.Load() > 0 {
+	c.receivedBytes.Add(int64(len(encoded)))
+	if c.bytesPerSecond.Load() > 0 {
 		time.Sleep(time.Duration(len(encoded)) * time.Second / time.Duration(c.bytesPerSecond.Load()))
 	}
 	var frame korvelv1.ServerFrame

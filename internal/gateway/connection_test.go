@@ -51,7 +51,8 @@ func TestIsolationIsAnnouncedButSlowShardsAreNot(t *testing.T) {
 		g := b.startGateway(t, Config{IsIsolated: isIsolated.Load})
 		expectAnnouncement := func(client *testClient, expected bool) {
 			t.Helper()
-			if time.Sleep(2 * time.Second); client.isIsolated.Load() != expected {
+			time.Sleep(2 * time.Second)
+			if client.isIsolated.Load() != expected {
 				t.Fatalf("isIsolated is %t", !expected)
 			}
 		}

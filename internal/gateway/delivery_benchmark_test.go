@@ -79,7 +79,8 @@ func planGroups() (groups [][]int) {
 				devices = append(devices, random.IntN(*deviceCount))
 			}
 		}
-		if slices.Sort(devices); len(devices) > 0 {
+		slices.Sort(devices)
+		if len(devices) > 0 {
 			devices = slices.Compact(devices)
 			groups, subscriptionCount = append(groups, devices), subscriptionCount+len(devices)
 		}

@@ -66,7 +66,8 @@ func TestSubscriptionBacklogIsNotShedAndDelaysNoOtherRequest(t *testing.T) {
 			ids = append(ids, sessions[0].sendRequest(buildSend(testGroup, 1)))
 			resident.sendRequest(buildGetJoin(testGroup))
 		}
-		if synctest.Wait(); len(b.listServed()) != 2*readCount {
+		synctest.Wait()
+		if len(b.listServed()) != 2*readCount {
 			t.Errorf("%d requests passed the subscriptions, expected %d", len(b.listServed()), 2*readCount)
 		}
 		close(released)

@@ -39,7 +39,8 @@ func TestPipelinedRequestCarriesAuthenticatedCaller(t *testing.T) {
 		held := b.holdReplies(servicepb.MethodGetDeviceState)
 		s.sendRequest(s.buildAuthentication())
 		id := s.sendRequest(buildSend(testGroup, 10))
-		if synctest.Wait(); len(b.listServed()) != 0 {
+		synctest.Wait()
+		if len(b.listServed()) != 0 {
 			t.Fatal("a request was forwarded before the authentication finished")
 		}
 		(<-held)()
@@ -69,7 +70,8 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		inactive.expectCode(buildFetch(testGroup), korvelv1.Error_PERMISSION_DENIED)
 		inactive.expectCode(buildSubscribe(testGroup), korvelv1.Error_PERMISSION_DENIED)
 		b.publisher.PublishAccountUpdate(servicepb.LocateAccount(testLayout, unenrolledUser), unenrolledUser, &korvelv1.AccountUpdate{HeadSequence: 1})
-		if synctest.Wait(); len(b.listServed()) != 0 || inactive.getPushes().accountUpdateCount != 0 {
+		synctest.Wait()
+		if len(b.listServed()) != 0 || inactive.getPushes().accountUpdateCount != 0 {
 			t.Fatalf("forwarded %v and pushed %v, expected nothing", b.listServed(), inactive.getPushes())
 		}
 		inactive.expectCode(&korvelv1.Request{Body: &korvelv1.Request_Enrol{Enrol: &korvelv1.EnrolRequest{}}}, codeSuccess)
@@ -114,7 +116,8 @@ func TestRevokedDeviceIsLockedOutBeforeConfirmation(t *testing.T) {
 		b.interceptReply.Store(nil)
 
 		b.revokeDevice("kofi", laptop.getPublicKey())
-		if synctest.Wait(); b.getConfirmedCursor() != 1 {
+		synctest.Wait()
+		if b.getConfirmedCursor() != 1 {
 			t.Fatal("the gateway waits for a timer before it confirms a revocation")
 		}
 		head := b.appendRecord(testGroup, nil, nil, nil)

@@ -32,7 +32,8 @@ func TestSlowSharedConnectionReceivesEachRecordOnce(t *testing.T) {
 		for sequence := 2; sequence <= lastSequence; sequence++ {
 			removedUsers := map[int][]string{removalSequence: {removed.user}}[sequence]
 			sequences = append(sequences, b.appendRecord(testGroup, make([]byte, recordBytes), nil, removedUsers))
-			if time.Sleep(time.Millisecond); g.outputBytes.Load() > 2*recordBytes {
+			time.Sleep(time.Millisecond)
+			if g.outputBytes.Load() > 2*recordBytes {
 				t.Fatalf("%d bytes are queued", g.outputBytes.Load())
 			}
 		}
@@ -59,7 +60,8 @@ func TestReadsOnSlowLinkWaitAndDelayNoMessage(t *testing.T) {
 		for index := range 150 {
 			ids = append(ids, sessions[index%len(sessions)].sendRequest(buildFetch(testGroup)))
 		}
-		if sessions[0].expectCode(buildSend(testGroup, 1), codeSuccess); len(b.listServed()) > len(ids)/3 {
+		sessions[0].expectCode(buildSend(testGroup, 1), codeSuccess)
+		if len(b.listServed()) > len(ids)/3 {
 			t.Errorf("the message was acknowledged after %d reads", len(b.listServed()))
 		}
 		for _, id := range ids {

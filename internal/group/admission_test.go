@@ -96,14 +96,16 @@ func FuzzAdmission(f *testing.F) {
 		requireTypedError(g.admitter.AdmitCreation(g.id, user, creation, 0))
 		requireTypedError(group.EncodeMessage(g.id, user, message))
 		handshake, err := group.ParseUpdate(g.id, user, update.Proposal)
-		if requireTypedError(nil, err); err == nil {
+		requireTypedError(nil, err)
+		if err == nil {
 			requireTypedError(group.AdmitUpdate(g.epoch, handshake))
 		}
 		for _, request := range []*korvelv1.CommitRequest{commit, resync} {
 			branch := *g
 			branch.store = g.store.Clone()
 			admission, err := branch.admitCommit(request)
-			if requireTypedError(nil, err); err == nil {
+			requireTypedError(nil, err)
+			if err == nil {
 				result := branch.applyAdmission(admission)
 				if _, err := branch.loadEpoch(branch.store); err != nil || result.Err != nil {
 					t.Fatalf("apply: %v, load: %v", result.Err, err)

@@ -21,12 +21,12 @@ func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
 	if isCreation {
 		isOpen, nextEpoch = group == nil, 0
 	}
-	if !isOpen || t.isBarred(id, group, hash) || !isCreation && !t.isEntitled(group, record.User) {
+	if !isOpen || t.isFenced(id, group, hash) || !isCreation && !t.isEntitled(group, record.User) {
 		t.reportClosedAttempt(id, record.Epoch, BuildIntentID(commit), ListJoiningUsers(commit.Changes))
 		return t.answerFromHistory(id, nextEpoch, hash)
 	}
 	if isCreation {
-		if commit.CreationClock < t.loadCounters().ExpiryCutoff { // Its bar may have been deleted.
+		if commit.CreationClock < t.loadCounters().ExpiryCutoff { // Its fence may have been deleted.
 			return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "the creation of group %x was delayed beyond the retention period", id)
 		}
 		group = newGroupState(id)
@@ -86,9 +86,9 @@ func (t *transaction) startEpoch(group *groupState, epoch uint64, commit *groupp
 	for index, part := range commit.WelcomeParts {
 		t.store.Set(buildWelcomeKey(group.id, epoch, index), part)
 	}
-	if group.HasBars {
-		t.deleteRows(barTable, group.id)
-		group.HasBars = false
+	if group.HasFences {
+		t.deleteRows(fenceTable, group.id)
+		group.HasFences = false
 	}
 }
 

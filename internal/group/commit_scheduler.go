@@ -81,7 +81,8 @@ func (s *CommitScheduler) CopyHeldProposals() HeldProposals {
 // Blocks reports whether commit must yield to the queue of class.
 func (s *CommitScheduler) Blocks(class Class, commit *Handshake, now time.Time) bool {
 	q := s.getQueue(class)
-	if q.advance(now); q.holder == nil {
+	q.advance(now)
+	if q.holder == nil {
 		return q.isCollecting()
 	}
 	isExclusive := q.holder.turnCount > q.sharedTurnCount || q.holder.isDelegating()
@@ -148,7 +149,8 @@ func (s *CommitScheduler) EndEpoch(changes []*grouppb.MemberChange, proposers []
 // IsIdle reports whether the scheduler holds no state that needs to be kept.
 func (s *CommitScheduler) IsIdle(now time.Time) bool {
 	for class := range classCount {
-		if s.getQueue(class).advance(now); len(s.queues[class].waiters) > 0 {
+		s.getQueue(class).advance(now)
+		if len(s.queues[class].waiters) > 0 {
 			return false
 		}
 	}

@@ -8,8 +8,8 @@ import (
 
 // Outcomes of a command that the leader handles. Refusals for the device are *korvelv1.Error.
 var (
-	// ErrConflict means that the command's epoch has ended or that its attempt is barred.
-	ErrConflict = errors.New("epoch has ended or attempt is barred")
+	// ErrConflict means that the command's epoch has ended or that its attempt is fenced.
+	ErrConflict = errors.New("epoch has ended or attempt is fenced")
 	// ErrCursorTooOld means that a message's cursor is further behind than Apply searches.
 	// The leader calls [View.AdvanceMessageCursor] and proposes the message again.
 	ErrCursorTooOld = errors.New("after_sequence is outside the duplicate search window")

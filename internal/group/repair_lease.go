@@ -34,7 +34,8 @@ func (l *RepairLease) AcquireForRebuild(user string, deviceKey []byte, memberCou
 }
 
 func (l *RepairLease) acquireTerm(user string, deviceKey []byte, memberCount int, minTerm time.Duration, now time.Time) bool {
-	if l.expireHolder(now); l.deviceKey != "" {
+	l.expireHolder(now)
+	if l.deviceKey != "" {
 		return l.deviceKey == string(deviceKey)
 	}
 	if !l.expiredUsers[user] {

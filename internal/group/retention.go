@@ -43,8 +43,8 @@ func (t *transaction) applyExpire(command *grouppb.Expire) {
 	for _, key := range dueKeys {
 		value, _ := t.store.Get(key)
 		t.store.Delete(key)
-		if id, expiring := parseExpiryKey(key); expiring == barTable {
-			t.deleteExpiredBars(id, cutoff)
+		if id, expiring := parseExpiryKey(key); expiring == fenceTable {
+			t.deleteExpiredFences(id, cutoff)
 		} else if expiring == escrowTable {
 			t.deleteExpiredEscrows(id, value)
 		} else if expiring == changeLogTable {

@@ -54,7 +54,8 @@ func TestHeadQueryNeverCachesOutdatedState(t *testing.T) {
 			t.Fatalf("head %+v, error %v", head, err)
 		}
 		replacement := g.creator.BuildCommit(nil, mls.NewRemoveProposal(1), g.authority.NewMember("joiner").BuildAdd())
-		if machine.Apply(g.store, encodeAdmission(g.id, grouptest.Must(g.admitCommit(replacement)))); isEvicted {
+		machine.Apply(g.store, encodeAdmission(g.id, grouptest.Must(g.admitCommit(replacement))))
+		if isEvicted {
 			machine.ResetCaches()
 		}
 		machine.FinishHeadQuery(query)
@@ -74,7 +75,7 @@ func TestHeadQueryCachesAllMembers(t *testing.T) {
 	}
 }
 
-func TestBarredCreationStaysRefusedAfterItsBarExpires(t *testing.T) {
+func TestFencedCreationStaysRefusedAfterItsFenceExpires(t *testing.T) {
 	g, machine, id := newTestGroup(1), newMachine(0), group.ID{2}
 	request := g.creator.BuildCreation(id)
 	delayed := grouptest.Must(g.admitter.AdmitCreation(id, g.creator.User, request, 5))
@@ -88,12 +89,12 @@ func TestBarredCreationStaysRefusedAfterItsBarExpires(t *testing.T) {
 		expire := &grouppb.Command_Expire{Expire: &grouppb.Expire{Clock: clock, RetentionSeconds: 10}}
 		machine.Apply(g.store, grouptest.Must(group.EncodeCommand(&grouppb.Command{Body: expire})))
 		if machine.Apply(g.store, encodeAdmission(id, delayed)).(*group.Result).Err == nil {
-			t.Fatalf("the barred creation was applied at clock %d", clock)
+			t.Fatalf("the fenced creation was applied at clock %d", clock)
 		}
 	}
 	repeated := grouptest.Must(g.admitter.AdmitCreation(id, g.creator.User, request, 20))
 	if bytes.Equal(repeated.Joins[0].Attempt.CommitHash, delayed.Joins[0].Attempt.CommitHash) {
-		t.Error("a delayed report of the barred creation would close the intent of its repetition")
+		t.Error("a delayed report of the fenced creation would close the intent of its repetition")
 	}
 	if err := machine.Apply(g.store, encodeAdmission(id, repeated)).(*group.Result).Err; err != nil {
 		t.Errorf("repeated creation: %v", err)

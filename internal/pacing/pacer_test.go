@@ -21,7 +21,8 @@ func TestPeriodFollowsLoadWithHysteresis(t *testing.T) {
 		connectionCount int
 		expected        time.Duration
 	}{{2900, 100, 0}, {7000, 8, 3}, {50000, 8, 6}, {50000, 100, 12}, {7000, 100, 6}, {6000, 8, 3}, {100, 8, 0}} {
-		if applyLoad(&pacer, step.requestRate, step.connectionCount); pacer.GetPeriod() != step.expected*time.Millisecond {
+		applyLoad(&pacer, step.requestRate, step.connectionCount)
+		if pacer.GetPeriod() != step.expected*time.Millisecond {
 			t.Errorf("period is %v after %+v", pacer.GetPeriod(), step)
 		}
 	}

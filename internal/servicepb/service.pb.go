@@ -481,7 +481,7 @@ type MembershipReport struct {
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	// Absent when the user was never in the group.
 	Membership *v1.Membership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
-	// The attempt that is now applied or barred, if any.
+	// The attempt that is now applied or fenced, if any.
 	ClosedAttempt *JoinAttempt `protobuf:"bytes,3,opt,name=closed_attempt,json=closedAttempt,proto3" json:"closed_attempt,omitempty"`
 	// The user has asked to leave.
 	IsLeaving bool `protobuf:"varint,10,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`

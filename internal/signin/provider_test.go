@@ -88,7 +88,8 @@ func TestIndependentProviderWithKeyRotation(t *testing.T) {
 	requireResult := func(token string, expected error) {
 		t.Helper()
 		identity, err := verifier.VerifyToken(t.Context(), token)
-		if requireError(t, err, expected); err == nil && (identity.User != "id2" || identity.Nonce != "nonce") {
+		requireError(t, err, expected)
+		if err == nil && (identity.User != "id2" || identity.Nonce != "nonce") {
 			t.Fatalf("identity is %+v, expected user id2 and the requested nonce", identity)
 		}
 	}

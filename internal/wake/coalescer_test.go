@@ -31,7 +31,8 @@ func TestCoalescerReleasesOncePerInterval(t *testing.T) {
 		checkDue(map[string]reasonSet{"kofi": reasonMessage | reasonMembership})
 
 		time.Sleep(DefaultInterval)
-		if checkDue(nil); len(c.pending)+len(c.releaseTimes) != 0 {
+		checkDue(nil)
+		if len(c.pending)+len(c.releaseTimes) != 0 {
 			t.Errorf("an idle coalescer retains %v and %v", c.pending, c.releaseTimes)
 		}
 	})

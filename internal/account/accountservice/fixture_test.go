@@ -115,7 +115,7 @@ func (v *plainTokenVerifier) VerifyToken(_ context.Context, token string) (*sign
 	return &signin.Identity{User: user, Subject: user, BindingVersion: 1, Nonce: nonce, Organization: v.organization}, nil
 }
 
-// groupStub reports every attempt as barred and records evictions and seals. It applies no command.
+// groupStub reports every attempt as fenced and records evictions and seals. It applies no command.
 type groupStub struct {
 	shard.Service
 	evictions *recorder[*servicepb.EvictRequest]

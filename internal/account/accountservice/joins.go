@@ -81,7 +81,7 @@ func callGroupShards[T interface{ GetGroupId() []byte }](layout shard.Layout, it
 	return calls.Wait()
 }
 
-// resolveAttempts has each group report its attempts as applied or bar them, and closes the intents.
+// resolveAttempts has each group report its attempts as applied or fence them, and closes the intents.
 func (s *service) resolveAttempts(ctx context.Context, attempts []*servicepb.JoinAttempt) error {
 	return callGroupShards(s.router.Layout(), attempts, func(id shard.ID, batch []*servicepb.JoinAttempt) error {
 		reports, err := servicepb.ResolveJoins.Call(ctx, s.router, id, &servicepb.ResolveJoinRequest{Attempts: batch})

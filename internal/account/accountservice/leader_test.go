@@ -74,7 +74,8 @@ func TestExpiredHolderIsInheritedOnlyAfterANewGrant(t *testing.T) {
 	for _, hasNewGrant := range []bool{false, true} {
 		runWithFixture(t, func(f *fixture) {
 			f.renewLease(0)
-			if advanceClock(3 * DefaultLeaseTerm); hasNewGrant {
+			advanceClock(3 * DefaultLeaseTerm)
+			if hasNewGrant {
 				f.renewLease(0)
 			}
 			f.cluster.ChangeLeader(accountShard)

@@ -165,7 +165,8 @@ func runOverload(t *testing.T, config modelConfig) (result overloadResult) {
 		slices.Sort(revocationTimes)
 		result.slowdown = float64(revocationTimes[len(revocationTimes)*9/10]) / float64(idleTime)
 		for n.deliveredCount.Load()+n.refusedCount.Load() < offeredCount {
-			if time.Sleep(time.Second); time.Since(start) > (overloadFactor+1)*overloadDuration {
+			time.Sleep(time.Second)
+			if time.Since(start) > (overloadFactor+1)*overloadDuration {
 				t.Fatal("the backlog is not served")
 			}
 		}

@@ -95,7 +95,8 @@ func (s *Session) applyState(state *servicepb.DeviceState) error {
 // idle client block every enrolment, link and recovery.
 func (s *Session) registerAsInactive() {
 	inactiveSessions := s.lease.table.inactiveSessions
-	if inactiveSessions.Add(s, struct{}{}); s.IsEnded() {
+	inactiveSessions.Add(s, struct{}{})
+	if s.IsEnded() {
 		inactiveSessions.Remove(s)
 	}
 }

@@ -35,7 +35,7 @@ type Group struct {
 	FirstSequence uint64 `protobuf:"varint,3,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	FirstEpoch    uint64 `protobuf:"varint,4,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	// False when the corresponding table is certain to have no row for this group.
-	HasBars             bool   `protobuf:"varint,5,opt,name=has_bars,json=hasBars,proto3" json:"has_bars,omitempty"`
+	HasFences           bool   `protobuf:"varint,5,opt,name=has_fences,json=hasFences,proto3" json:"has_fences,omitempty"`
 	HasRemovals         bool   `protobuf:"varint,6,opt,name=has_removals,json=hasRemovals,proto3" json:"has_removals,omitempty"`
 	IsExpiryQueued      bool   `protobuf:"varint,7,opt,name=is_expiry_queued,json=isExpiryQueued,proto3" json:"is_expiry_queued,omitempty"`
 	LastRemovalSequence uint64 `protobuf:"varint,8,opt,name=last_removal_sequence,json=lastRemovalSequence,proto3" json:"last_removal_sequence,omitempty"`
@@ -117,9 +117,9 @@ func (x *Group) GetFirstEpoch() uint64 {
 	return 0
 }
 
-func (x *Group) GetHasBars() bool {
+func (x *Group) GetHasFences() bool {
 	if x != nil {
-		return x.HasBars
+		return x.HasFences
 	}
 	return false
 }
@@ -1354,7 +1354,7 @@ func (x *DepositEscrow) GetEscrow() *Escrow {
 	return nil
 }
 
-// Resolve bars each attempt that is not applied yet.
+// Resolve fences each attempt that is not applied yet.
 type Resolve struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Attempts      []*servicepb.JoinAttempt `protobuf:"bytes,1,rep,name=attempts,proto3" json:"attempts,omitempty"`
@@ -1399,7 +1399,7 @@ func (x *Resolve) GetAttempts() []*servicepb.JoinAttempt {
 	return nil
 }
 
-// Refuse bars one commit, and closes the intents of its joining users through the outbox.
+// Refuse fences one commit, and closes the intents of its joining users through the outbox.
 type Refuse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1840,14 +1840,15 @@ var File_internal_group_grouppb_group_proto protoreflect.FileDescriptor
 
 const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xcc\x05\n" +
+	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xd0\x05\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x13first_message_epoch\x18\x02 \x01(\x04R\x11firstMessageEpoch\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12\x1f\n" +
 	"\vfirst_epoch\x18\x04 \x01(\x04R\n" +
-	"firstEpoch\x12\x19\n" +
-	"\bhas_bars\x18\x05 \x01(\bR\ahasBars\x12!\n" +
+	"firstEpoch\x12\x1d\n" +
+	"\n" +
+	"has_fences\x18\x05 \x01(\bR\thasFences\x12!\n" +
 	"\fhas_removals\x18\x06 \x01(\bR\vhasRemovals\x12(\n" +
 	"\x10is_expiry_queued\x18\a \x01(\bR\x0eisExpiryQueued\x122\n" +
 	"\x15last_removal_sequence\x18\b \x01(\x04R\x13lastRemovalSequence\x12!\n" +

@@ -30,7 +30,7 @@ func (m *Group) CloneVT() *Group {
 	r.FirstMessageEpoch = m.FirstMessageEpoch
 	r.FirstSequence = m.FirstSequence
 	r.FirstEpoch = m.FirstEpoch
-	r.HasBars = m.HasBars
+	r.HasFences = m.HasFences
 	r.HasRemovals = m.HasRemovals
 	r.IsExpiryQueued = m.IsExpiryQueued
 	r.LastRemovalSequence = m.LastRemovalSequence
@@ -842,9 +842,9 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.HasBars {
+	if m.HasFences {
 		i--
-		if m.HasBars {
+		if m.HasFences {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2442,7 +2442,7 @@ func (m *Group) SizeVT() (n int) {
 	if m.FirstEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstEpoch))
 	}
-	if m.HasBars {
+	if m.HasFences {
 		n += 2
 	}
 	if m.HasRemovals {
@@ -3281,7 +3281,7 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasBars", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFences", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3298,7 +3298,7 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasBars = bool(v != 0)
+			m.HasFences = bool(v != 0)
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasRemovals", wireType)

@@ -137,7 +137,7 @@ func (c *handshakeCall) tryCommit() error {
 }
 
 // acquireTurn holds an ordinary commit back during another user's turn. It then usually has lost
-// its epoch, which spares both its validation and a bar.
+// its epoch, which spares both its validation and a fence.
 func (c *handshakeCall) acquireTurn() error {
 	if err := c.checkTurn(); err != nil {
 		return err

@@ -220,7 +220,8 @@ func TestPastTreesAndPrunedResync(t *testing.T) {
 		}
 		member.IssueCredential(1)
 		state := f.requireSuccess(member, &korvelv1.GetGroupInfoRequest{Pruned: true, Reserve: true}).GetGroupInfo()
-		if f.syncMembers(witness); state.ReservedMs == 0 || f.requireConflict(witness, witness.BuildCommit(nil)).RetryAfterMs == 0 {
+		f.syncMembers(witness)
+		if state.ReservedMs == 0 || f.requireConflict(witness, witness.BuildCommit(nil)).RetryAfterMs == 0 {
 			f.Fatal("the resync did not reserve the epoch")
 		}
 		resync := member.BuildExternalCommit(state, member.BuildRemove())

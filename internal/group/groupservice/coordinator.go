@@ -74,7 +74,8 @@ func (c *coordinator) observeEpoch(epoch uint64) {
 }
 
 func (c *coordinator) waitForChange(ctx context.Context, timeout time.Duration) {
-	if c.wakeWaiters(); c.changed == nil {
+	c.wakeWaiters()
+	if c.changed == nil {
 		c.changed, c.version = make(chan struct{}), c.getVersion()
 	}
 	changed := c.changed

@@ -82,7 +82,8 @@ func (f *queuedFetch) buildResponse() (*korvelv1.Response, error) {
 		return nil, errFetchQueueFull
 	}
 	response, err := f.fetchRecords(f.request)
-	if f.logUnreadable(err); korvelv1.GetErrorCode(err) != korvelv1.Error_UNSPECIFIED {
+	f.logUnreadable(err)
+	if korvelv1.GetErrorCode(err) != korvelv1.Error_UNSPECIFIED {
 		return servicepb.NewErrorResponse(err), nil
 	}
 	return &korvelv1.Response{Body: &korvelv1.Response_Fetch{Fetch: response}}, err

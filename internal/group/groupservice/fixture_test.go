@@ -238,7 +238,8 @@ func (f *fixture) requireMembership(member *grouptest.Member, state korvelv1.Mem
 
 func (f *fixture) requireNoIntents() {
 	f.Helper()
-	if synctest.Wait(); len(f.accounts.intents) > 0 {
+	synctest.Wait()
+	if len(f.accounts.intents) > 0 {
 		f.Fatalf("open intents: %v", f.accounts.intents)
 	}
 }

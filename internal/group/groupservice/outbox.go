@@ -104,7 +104,8 @@ func (o *outbox) drainQueue(destination shard.ID, queue *outboxQueue) {
 			shard.SleepContext(o.ctx, outboxRetryDelay)
 			lastID, hasMore = batch.deliveredID, true
 		}
-		if o.mutex.Lock(); o.ctx.Err() != nil {
+		o.mutex.Lock()
+		if o.ctx.Err() != nil {
 			return
 		}
 		queue.deliveredID, queue.needsScan = lastID, queue.needsScan || hasMore

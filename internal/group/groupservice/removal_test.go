@@ -18,7 +18,8 @@ func (f *fixture) evictMember(member *grouptest.Member, mayRejoin bool) {
 
 func (f *fixture) requireProposalCount(member *grouptest.Member, expected int) {
 	f.Helper()
-	if f.syncMembers(member); len(member.Proposals) != expected {
+	f.syncMembers(member)
+	if len(member.Proposals) != expected {
 		f.Fatalf("the epoch has %d proposals, expected %d", len(member.Proposals), expected)
 	}
 }

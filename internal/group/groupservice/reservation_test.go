@@ -207,10 +207,12 @@ func TestUnusedTurnExpiresAndNeverDelaysARefresh(t *testing.T) {
 		f.submitRequest(idle, lostCommit)
 		reservedMs, start := f.submitRequest(idle, lostCommit).GetCommit().GetConflict().GetReservedMs(), time.Now()
 		refresher.IssueCredential(1)
-		if f.commitProposals(refresher); time.Since(start) > 0 {
+		f.commitProposals(refresher)
+		if time.Since(start) > 0 {
 			f.Fatalf("the refresh waited for %v of virtual time", time.Since(start))
 		}
-		if f.commitProposals(ordinary); reservedMs == 0 || roundUpMilliseconds(time.Since(start)) != reservedMs {
+		f.commitProposals(ordinary)
+		if reservedMs == 0 || roundUpMilliseconds(time.Since(start)) != reservedMs {
 			f.Fatalf("the ordinary commit waited for %v, expected the turn of %d ms", time.Since(start), reservedMs)
 		}
 	})

@@ -125,7 +125,8 @@ func TestSenderAndCommitterWaitForAWorkingSibling(t *testing.T) {
 		f.accounts.verdict = servicepb.ExpediteResponse_REFRESHING
 		f.sealMember(owner, 1)
 		f.requireSendResult(sender, korvelv1.Error_GROUP_SEALED)
-		if synctest.Wait(); f.accounts.inquiryCount.Load() != 1 {
+		synctest.Wait()
+		if f.accounts.inquiryCount.Load() != 1 {
 			f.Fatal("the refusal did not reach the account")
 		}
 		unseal := f.startRequest(sender, &korvelv1.AwaitUnsealRequest{AfterSequence: sender.Cursor})
@@ -147,7 +148,8 @@ func TestCommitterCausesNoEviction(t *testing.T) {
 	runWithGroup(t, 2, func(f *fixture) {
 		f.accounts.verdict = servicepb.ExpediteResponse_EVICT
 		f.sealMember(f.members[1], 1)
-		if f.commitProposals(f.members[0]); len(f.members[0].Proposals) > 0 {
+		f.commitProposals(f.members[0])
+		if len(f.members[0].Proposals) > 0 {
 			f.Fatal("the service proposed an eviction although no sender waits")
 		}
 		f.requireSendResult(f.members[0], korvelv1.Error_GROUP_SEALED)

@@ -35,7 +35,7 @@ func TestMemberThatOneCommitRemovesAndAddsKeepsItsHistory(t *testing.T) {
 	})
 }
 
-func TestBarOfAGroupThatIsNeverCreatedExpires(t *testing.T) {
+func TestFenceOfAGroupThatIsNeverCreatedExpires(t *testing.T) {
 	runWithGroup(t, 1, func(f *fixture) {
 		time.Sleep(2 * testRetention)
 		creator, expectedCount := f.members[0], len(f.listRows())
@@ -46,7 +46,8 @@ func TestBarOfAGroupThatIsNeverCreatedExpires(t *testing.T) {
 		time.Sleep(testRetention)
 		f.requireError(creator, request, korvelv1.Error_STALE_CREDENTIAL) // The refusal is still final.
 		f.requireNoIntents()
-		if time.Sleep(testRetention / 10); len(f.listRows()) != expectedCount {
+		time.Sleep(testRetention / 10)
+		if len(f.listRows()) != expectedCount {
 			f.Fatalf("%d rows remain, expected %d", len(f.listRows()), expectedCount)
 		}
 	})
@@ -68,7 +69,8 @@ func TestOutboxDeliversABacklogAboveItsMemoryLimit(t *testing.T) {
 		time.Sleep(2 * acknowledgementInterval)
 		f.cluster.SetAvailable(destination, true)
 		time.Sleep(3 * acknowledgementInterval)
-		if f.requireNoIntents(); len(f.listRows()) != expectedCount {
+		f.requireNoIntents()
+		if len(f.listRows()) != expectedCount {
 			f.Fatalf("%d rows remain, expected %d", len(f.listRows()), expectedCount)
 		}
 	})

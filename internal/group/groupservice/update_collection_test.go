@@ -50,7 +50,8 @@ func TestSharedCommitsStarveNoOtherCommit(t *testing.T) {
 		runWithGroup(t, 10, func(f *fixture) {
 			defer f.startUpdates(f.members[1:], 200*time.Millisecond, busyDuration)()
 			start := time.Now()
-			if commit(f, f.members[0]); time.Since(start) >= busyDuration {
+			commit(f, f.members[0])
+			if time.Since(start) >= busyDuration {
 				f.Errorf("%s: the commit waited until the other members stopped", name)
 			}
 		})

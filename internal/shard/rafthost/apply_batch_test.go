@@ -13,7 +13,8 @@ func TestCollectedEntryIsAppliedOnceBeforeTheStateIsReplaced(t *testing.T) {
 		host.deliverMessage(followerShard, buildCommittedAppend(2))
 		r.processReady()
 		host.loop.runAfterSync(func() {
-			if r.processReady(); len(r.nextBatch.entries) != 1 {
+			r.processReady()
+			if len(r.nextBatch.entries) != 1 {
 				t.Errorf("the follower collected %d entries, expected 1", len(r.nextBatch.entries))
 			}
 			r.replaceState(func() (appliedState, error) { return r.applier.state, nil }, func() {

@@ -141,7 +141,8 @@ func TestRemovalIsLearnedWithoutALeaderAndKeptUntilAllVotersKnow(t *testing.T) {
 	}
 	host.events.push(func() {
 		r := host.getReplicas()[followerShard]
-		if r.learnCommit(EntryID{Term: 3, Index: 2}); r.raft.BasicStatus().GetCommit() != 1 {
+		r.learnCommit(EntryID{Term: 3, Index: 2})
+		if r.raft.BasicStatus().GetCommit() != 1 {
 			t.Error("an entry of another term was committed")
 		}
 		r.learnCommit(committed.ChangeID)
@@ -153,7 +154,8 @@ func TestRemovalIsLearnedWithoutALeaderAndKeptUntilAllVotersKnow(t *testing.T) {
 	_ = host.runOnLoop(func() error {
 		r := host.getReplicas()[followerShard]
 		for _, isLagging := range []bool{true, false} {
-			if r.finishPoll(peerPoll{membership: committed, hasLaggingVoter: isLagging}); r.isStopped == isLagging {
+			r.finishPoll(peerPoll{membership: committed, hasLaggingVoter: isLagging})
+			if r.isStopped == isLagging {
 				t.Errorf("the replica is deleted: %v, with a lagging voter: %v", r.isStopped, isLagging)
 			}
 		}
@@ -188,7 +190,8 @@ func TestOverlappingReadBarriersLeaveTheReplicaSchedulable(t *testing.T) {
 		service.ReadBarrierAsync(func(error) {})
 		r.requestReadIndex()
 		service.ReadBarrierAsync(func(error) {})
-		if host.advanceReplicas(); r.isDirty {
+		host.advanceReplicas()
+		if r.isDirty {
 			t.Error("the replica is marked dirty but not listed, so it would stall until the next tick")
 		}
 		return nil

@@ -92,7 +92,8 @@ func (d *messageDecoder) readVarint() uint64 {
 // readBytes returns nil for an empty string.
 func (d *messageDecoder) readBytes() []byte {
 	value, size := protowire.ConsumeBytes(d.input)
-	if d.skipBytes(size); len(value) == 0 {
+	d.skipBytes(size)
+	if len(value) == 0 {
 		return nil
 	}
 	if len(value) < d.minAliasBytes {

@@ -142,7 +142,8 @@ func (r *pebbleReader) iterateRange(start, end []byte, seek, advance func(*pebbl
 	r.useIterator(start, end, func(iterator *pebble.Iterator) {
 		for valid := seek(iterator); valid; valid = advance(iterator) {
 			value, err := iterator.ValueAndErr()
-			if r.recordError(err); err != nil || !visit(iterator.Key()[keyPrefixBytes:], value) {
+			r.recordError(err)
+			if err != nil || !visit(iterator.Key()[keyPrefixBytes:], value) {
 				break
 			}
 		}
@@ -156,7 +157,8 @@ func (r *pebbleReader) useIterator(start, end []byte, use func(*pebble.Iterator)
 		return
 	}
 	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if r.recordError(err); err == nil {
+	r.recordError(err)
+	if err == nil {
 		use(iterator)
 		r.recordError(iterator.Close())
 	}

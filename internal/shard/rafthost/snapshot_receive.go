@@ -93,7 +93,8 @@ func (s *stagedSnapshot) receiveChunks() {
 		if chunk.header.Sequence == sequence {
 			err = s.writeChunk(chunk)
 		}
-		if chunk.reply(nil, err); err != nil || chunk.header.State != nil {
+		chunk.reply(nil, err)
+		if err != nil || chunk.header.State != nil {
 			return
 		}
 	}

@@ -160,7 +160,8 @@ func (r *replica) finishPoll(poll peerPoll) {
 // its leader failed before announcing that, an election would still need a quorum
 // of the previous voters, which may no longer exist.
 func (r *replica) learnCommit(id EntryID) {
-	if r.processReady(); id.Index > r.commitIndex && r.log.hasEntry(id) {
+	r.processReady()
+	if id.Index > r.commitIndex && r.log.hasEntry(id) {
 		r.stepMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(r.record.Term), Commit: &id.Index})
 	}
 }

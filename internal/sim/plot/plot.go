@@ -64,7 +64,8 @@ func addLine(figure *plot.Plot, label string, colorIndex int, points plotter.XYs
 		return err
 	}
 	line.Color, line.Width = selectColor(colorIndex), vg.Points(1.5)
-	if figure.Add(line); label != "" {
+	figure.Add(line)
+	if label != "" {
 		figure.Legend.Add(label, line)
 	}
 	return nil

@@ -81,7 +81,8 @@ func appendIfSet(values []float64, value *float64) []float64 {
 }
 
 func formatMedianAndMax(milliseconds []float64) string {
-	if slices.Sort(milliseconds); len(milliseconds) == 0 {
+	slices.Sort(milliseconds)
+	if len(milliseconds) == 0 {
 		return "never"
 	}
 	return fmt.Sprintf("%.0f/%.0f ms", milliseconds[len(milliseconds)/2], milliseconds[len(milliseconds)-1])

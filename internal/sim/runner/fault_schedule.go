@@ -36,7 +36,8 @@ func (w *worker) announceFaults(ctx context.Context, start time.Time) {
 			w.printProgress("fault %d: %s of %s (%s) at Unix time %s%s, for %v", index, fault.Kind, fault.Target, target, formatUnixTime(due), condition, fault.Duration)
 		}
 		tasks.Go(func() {
-			if printFault(); sleepUntil(ctx, due.Add(-faultNoticeTime)) {
+			printFault()
+			if sleepUntil(ctx, due.Add(-faultNoticeTime)) {
 				printFault()
 			}
 		})

@@ -137,7 +137,8 @@ func (w *worker) enrolUser(ctx context.Context, user int) error {
 	if err != nil {
 		return fmt.Errorf("enrol %s: %w", w.formatUserName(user), err)
 	}
-	if first.setDevice(enrolled); w.plan.IsRevoked(user) {
+	first.setDevice(enrolled)
+	if w.plan.IsRevoked(user) {
 		return nil
 	}
 	for _, d := range w.getDevices(user)[1:] {

@@ -134,7 +134,8 @@ func (w *worker) loadDevice(decoder *gob.Decoder, trees map[string]*mls.Tree) er
 	if err != nil {
 		return fmt.Errorf("device %d: %w", d.index, err)
 	}
-	if d.setDevice(restored); d.isOnline || w.plan.IsRevoked(d.user) {
+	d.setDevice(restored)
+	if d.isOnline || w.plan.IsRevoked(d.user) {
 		d.Connect()
 	}
 	return nil

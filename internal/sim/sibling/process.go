@@ -58,7 +58,8 @@ func Start(ctx context.Context, config Config, logFile *os.File, sink observe.Si
 	if err = errors.Join(inputErr, outputErr); err == nil {
 		err = priority.StartCommandWithTimerSlack(command, timerSlack)
 	}
-	if entryWriter.Close(); err != nil {
+	entryWriter.Close()
+	if err != nil {
 		return nil, errors.Join(err, entryReader.Close())
 	}
 	p.client = rpc.NewClient(pipePair{output, input})

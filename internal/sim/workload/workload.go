@@ -252,7 +252,8 @@ func Parse(data []byte) (*Workload, error) {
 		}
 	}
 	var v validator
-	if v.checkRequiredKeys("", "", document); len(v.problems) == 0 {
+	v.checkRequiredKeys("", "", document)
+	if len(v.problems) == 0 {
 		v.checkWorkload(w)
 	}
 	if len(v.problems) > 0 {

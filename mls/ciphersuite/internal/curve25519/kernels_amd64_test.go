@@ -67,7 +67,8 @@ func checkKernelResult(t *testing.T, result *vector, magnitude uint64, x, y *vec
 	for lane := range laneCount {
 		element, expected := result.getLane(lane), compute(new(big.Int), convertLane(x, lane), convertLane(y, lane))
 		encoded := element.Bytes()
-		if slices.Reverse(encoded); new(big.Int).SetBytes(encoded).Cmp(expected.Mod(expected, prime)) != 0 {
+		slices.Reverse(encoded)
+		if new(big.Int).SetBytes(encoded).Cmp(expected.Mod(expected, prime)) != 0 {
 			t.Fatalf("operands %x and %x give %x, expected %x", convertLane(x, lane), convertLane(y, lane), encoded, expected)
 		}
 	}

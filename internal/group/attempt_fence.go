@@ -16,8 +16,8 @@ func buildAttempt(id ID, user string, epoch uint64, intentID []byte) *servicepb.
 // BuildIntentID returns the JoinAttempt.CommitHash of commit: its attempt hash and, unless it is
 // zero, its creation clock.
 //
-// The next epoch deletes the bars of a group, but a group that is never created has none, so its
-// bars expire. That keeps I5 whatever the delay of any message: a bar is dated no earlier than the
+// The next epoch deletes the fences of a group, but a group that is never created has none, so its
+// fences expire. That keeps I5 whatever the delay of any message: a fence is dated no earlier than the
 // clock of the intents that it closes, Apply refuses a creation whose clock has expired, and a copy
 // of the request with a later clock has an intent of its own.
 func BuildIntentID(commit *grouppb.Commit) []byte {
@@ -29,33 +29,33 @@ func BuildIntentID(commit *grouppb.Commit) []byte {
 
 func extractAttemptHash(intentID []byte) []byte { return intentID[:min(len(intentID), sha256.Size)] }
 
-// isBarred takes a nil group for a creation.
-func (t *transaction) isBarred(id ID, group *groupState, attemptHash []byte) bool {
-	if group != nil && !group.HasBars {
+// isFenced takes a nil group for a creation.
+func (t *transaction) isFenced(id ID, group *groupState, attemptHash []byte) bool {
+	if group != nil && !group.HasFences {
 		return false
 	}
-	_, found := t.store.Get(barTable.buildNameKey(id, string(attemptHash)))
+	_, found := t.store.Get(fenceTable.buildNameKey(id, string(attemptHash)))
 	return found
 }
 
-// barAttempt ensures that an attempt of epoch is not applied after this command. An epoch that
-// has ended needs no bar, and no attempt is admitted before its epoch is in the log.
-func (t *transaction) barAttempt(id ID, epoch uint64, attemptHash []byte) {
-	key := barTable.buildNameKey(id, string(attemptHash))
+// fenceAttempt ensures that an attempt of epoch is not applied after this command. An epoch that
+// has ended needs no fence, and no attempt is admitted before its epoch is in the log.
+func (t *transaction) fenceAttempt(id ID, epoch uint64, attemptHash []byte) {
+	key := fenceTable.buildNameKey(id, string(attemptHash))
 	if group := t.loadGroup(id); group == nil {
 		clock := t.loadCounters().Clock
 		t.store.Set(key, binary.BigEndian.AppendUint32(nil, clock))
-		t.store.Set(buildExpiryKey(clock, id, barTable), nil)
+		t.store.Set(buildExpiryKey(clock, id, fenceTable), nil)
 	} else if group.Epoch == epoch {
 		t.store.Set(key, nil)
-		group.HasBars = true
+		group.HasFences = true
 		t.saveGroup(group)
 	}
 }
 
-// deleteExpiredBars deletes the bars that were set before cutoff, while the group did not exist.
-func (t *transaction) deleteExpiredBars(id ID, cutoff uint32) {
-	t.deleteRange(barTable.buildPrefix(id), (barTable + 1).buildPrefix(id), func(clock []byte) bool {
+// deleteExpiredFences deletes the fences that were set before cutoff, while the group did not exist.
+func (t *transaction) deleteExpiredFences(id ID, cutoff uint32) {
+	t.deleteRange(fenceTable.buildPrefix(id), (fenceTable + 1).buildPrefix(id), func(clock []byte) bool {
 		return len(clock) == 0 || binary.BigEndian.Uint32(clock) >= cutoff
 	})
 }
@@ -66,7 +66,7 @@ func (t *transaction) applyResolve(command *grouppb.Resolve) {
 	for _, attempt := range command.Attempts {
 		report := &servicepb.MembershipReport{User: attempt.User}
 		if id, err := ParseID(attempt.GroupId); err == nil {
-			t.barAttempt(id, attempt.Epoch, extractAttemptHash(attempt.CommitHash))
+			t.fenceAttempt(id, attempt.Epoch, extractAttemptHash(attempt.CommitHash))
 			report = buildReport(id, attempt.User, t.GetMember(id, attempt.User))
 		}
 		report.ClosedAttempt = attempt
@@ -78,7 +78,7 @@ func (t *transaction) applyResolve(command *grouppb.Resolve) {
 // concurrent copy of it was applied first.
 func (t *transaction) applyRefuse(id ID, command *grouppb.Refuse) error {
 	attemptHash := extractAttemptHash(command.IntentId)
-	t.barAttempt(id, command.Epoch, attemptHash)
+	t.fenceAttempt(id, command.Epoch, attemptHash)
 	t.reportClosedAttempt(id, command.Epoch, command.IntentId, command.JoiningUsers)
 	// An attempt of epoch 0 is a creation or the first commit.
 	if command.Epoch == 0 && t.answerFromHistory(id, 0, attemptHash) == nil {
