@@ -189,8 +189,8 @@ type group struct {
 	isPermanent bool
 
 	// commitMutex serialises this device's commits, except refreshes and repairs, which wait for nothing.
-	commitMutex, joinMutex, rebuildMutex contextMutex
-	followTask, maintenanceTask, repairTask   task
+	commitMutex, joinMutex, rebuildMutex    contextMutex
+	followTask, maintenanceTask, repairTask task
 	// refusalMutex lets one sender at a time wait for a seal's end or make a deposit. depositCount counts those.
 	refusalMutex contextMutex
 	depositCount atomic.Uint32

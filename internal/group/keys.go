@@ -33,7 +33,7 @@ type table byte
 
 const (
 	groupTable         table = iota // no key
-	fenceTable                        // attempt hash
+	fenceTable                      // attempt hash
 	removalTable                    // user
 	memberTable                     // user
 	epochTable                      // epoch
