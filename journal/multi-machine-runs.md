@@ -83,7 +83,7 @@ the changes in `reconnects.md`. Neither run had a failed call.
 
 ## The peak run
 
-`docs/performance.md` has the figures of fdcedf5. With ten times the users, the workers' acknowledgement p99 was 5.6 s over the whole run
+[first-release-figures.md](first-release-figures.md) has the figures of fdcedf5. With ten times the users, the workers' acknowledgement p99 was 5.6 s over the whole run
 and 193 ms outside faults. Three things that we expected did not hold:
 
 - Eight times the rehearsal's CPU is 35 cores, and its p99 was 31 ms. The run needed 44.7 cores and had 135 ms. Three nodes hide
