@@ -49,9 +49,22 @@ Each figure is from one run. Separate machines had three nodes of 8 cores.
 With the first policy `phones.toml` took 2.9 s and, for 150 groups, at most 1.1 s on the idle machine, sealed after 0.65 s. On separate machines it took 3.3 and 2.7 s, where two committers
 timed out in a group of 2,000. The stale sibling of `siblings.toml`, 20,000 commits behind, took 1.6 s.
 
+## The present policy
+
+These runs had a raised priority on a machine with a load average of 80 to 200.
+
+| Workload | Result |
+|---|---|
+| `headline.toml` with half its users and messages, one run | 3,000 groups: 1.07 s, against 1.28 with the first policy. Six users of 150: median 234 and maximum 269 ms, against 322 and 375. Nothing delegated. Peak RSS 107 and 113 MB |
+| `BenchmarkSeal`, p99 of 300 sends | 118, 121, 165 ms |
+| `testdata/refresh.toml` with no traffic and almost nobody online, alternating | 894, 1,054, 1,530 ms, against 809, 858, 832 with 169307f |
+
+The last row is a regression, of which 10 to 15 ms precede the acknowledgement. The guess was that a helper's small commits leave its uplink idle. Mixing the sizes up to 64 members
+showed no gain above the noise (1,188, 1,537 and 909 ms, against 903 and 1,430), and was dropped. The cause was not found.
+
 ## What a delegation costs the others
 
-`go test ./mls -run xxx -bench 'Delegation$'`: 111 members, means of 8 trees. The machine was overloaded, so only the ratios of the times count.
+`go test ./mls -run xxx -bench 'Delegation$'`: 111 members, a random committer, means of 8 trees. The machine was overloaded, so only the ratios of the times count.
 
 | Members who have committed | A bystander receives, commit and delegation | Its processing time | Mean next commit |
 |---|---|---|---|
