@@ -43,6 +43,24 @@ groups of this workload get a message every 5 to 20 s.
 Failed calls were 2,123 before, 312 after the first change and 139 after the second, in one run each. That overstates the gain. The
 cap follows the first 5 s and was 29.2, 31.5 and 31.5 Mbit/s, and a run without these changes, with looser windows and a cap of 32.1, had 382.
 
+With all four and other changes to flow control and delegation, `zone-loss.toml` on separate machines had no failed call, and the
+probe was normal 18 s after the zone's return (bbb71d0, one run).
+
+## Uneven backlogs
+
+In that run two nodes stayed saturated to the end while four had capacity. Sends pause at the median lag, which does not help a minority,
+and a backlog belongs to its connection. Such a node now moves its clients gradually, and their backlogs go with them. Its count of
+queued pushes had to become exact for that: pushes that a fetch or a closure replaced had stayed in it.
+
+One pair of overlapping runs of `zone-loss-small.toml`, at 31.4 and 31.5 Mbit/s:
+
+| | Failed calls; of the probe | Two highest lags in the last 20 s | Sent in seconds 60-80 |
+|---|---|---|---|
+| Without | 602; 7 | 28 and 20 s, by the inexact count | 18.3 MB/s |
+| With | 243; 20 | 8.3 and 0.1 s | 21.7 MB/s |
+
+Latency was not normal at the end of either. In both, a returned node never took its shards back, so their leaders' links stayed full.
+
 ## What failed
 
 | Attempt | Result |

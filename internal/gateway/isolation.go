@@ -14,6 +14,8 @@ const (
 	minIsolationDuration = 400 * time.Millisecond
 	// sheddingIntervalCount is the time in which a slow node tells all its clients to move, unless it recovers.
 	sheddingIntervalCount = int(4 * time.Second / controlInterval)
+	// excessLagIntervalCount makes a node with excess push lag move 4% of its clients in a second.
+	excessLagIntervalCount = int(25 * time.Second / controlInterval)
 )
 
 // monitorNode tells clients to move while the node is cut off from its peers, before their requests and
@@ -21,7 +23,8 @@ const (
 // client would add to their load. See journal/reconnects.md and journal/slow-nodes.md.
 func (g *Gateway) monitorNode(config Config) {
 	var isolationDuration time.Duration
-	var shedCount int // in each interval
+	var shedCount int  // in each interval
+	var moveCredit int // in units of 1/excessLagIntervalCount connections
 	for shard.SleepContext(g.ctx, controlInterval) {
 		state := traffic.LoadNormal
 		if config.GetLoadState != nil {
@@ -40,6 +43,10 @@ func (g *Gateway) monitorNode(config Config) {
 			connections := g.listConnections()
 			shedCount = max(shedCount, len(connections)/sheddingIntervalCount+1)
 			announceIsolation(connections, shedCount)
+		case g.flow.HasExcessPushLag(): // See journal/push-bytes.md.
+			connections := g.listConnections()
+			moveCredit = moveCredit%excessLagIntervalCount + len(connections)
+			announceIsolation(connections, moveCredit/excessLagIntervalCount)
 		case state == traffic.LoadNormal:
 			shedCount = 0
 		}

@@ -85,6 +85,9 @@ type backlog struct {
 func (q *Queue) pushRange(id GroupID, missed missedRange, now time.Duration) {
 	q.mutex.Lock()
 	q.addRange(id, missed, now)
+	if !q.isClosed {
+		q.addQueuedCount(int64(min(missed.last-missed.after, maxCountedRecords)))
+	}
 	q.mutex.Unlock()
 	delay := FlushInterval
 	if missed.call == nil {

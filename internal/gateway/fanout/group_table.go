@@ -193,7 +193,6 @@ func (h *Hub) answerQuery(q *query, firstSequence, head uint64, now time.Duratio
 	for _, s := range subscribers {
 		missed.subscriber, missed.call, missed.callSequence = s, q.call.addStep(), head
 		s.queue.pushRange(q.group.id, missed, now)
-		h.metrics.queuedCount.Add(int64(min(head-missed.after, maxCountedRecords)))
 	}
 }
 

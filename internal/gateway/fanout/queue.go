@@ -60,6 +60,8 @@ type Queue struct {
 	rate      pushRate
 	live      []livePush
 	liveBytes int
+	// unwrittenCount is this queue's part of the difference between the results of Hub.CountPushes.
+	unwrittenCount int64
 	// accountSubscribers are the subscribers with account updates.
 	accountSubscribers []*Subscriber
 	accountBytes       int
@@ -78,7 +80,15 @@ func (q *Queue) Close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.discardBacklog()
+	q.addQueuedCount(-q.unwrittenCount)
 	q.isClosed, q.live, q.accountSubscribers = true, nil, nil
+}
+
+func (q *Queue) addQueuedCount(count int64) {
+	if count != 0 {
+		q.unwrittenCount += count
+		q.hub.metrics.queuedCount.Add(count)
+	}
 }
 
 func (q *Queue) isBehind() bool {
@@ -95,7 +105,7 @@ func (q *Queue) pushUpdates(subscribers []*Subscriber, updates []*update, now ti
 		return
 	}
 	q.deferExcessPushes(now)
-	q.hub.metrics.queuedCount.Add(int64(len(updates) * len(subscribers)))
+	q.addQueuedCount(int64(len(updates) * len(subscribers)))
 	for _, added := range updates {
 		q.liveBytes += len(added.encoded)
 		for _, s := range subscribers {
@@ -168,7 +178,11 @@ func (q *Queue) Drain(now time.Duration) (needsRetry bool) {
 	q.accountSubscribers = slices.DeleteFunc(q.accountSubscribers, func(s *Subscriber) bool { return q.drainAccountUpdates(s, now) })
 	q.deferExcessPushes(now)
 	q.drainLivePushes(now)
-	return q.drainBacklog(now) || len(q.accountSubscribers) > 0
+	needsRetry = q.drainBacklog(now) || len(q.accountSubscribers) > 0
+	if len(q.live) == 0 && q.backlog == nil { // Fetches and notifications have replaced the unwritten pushes.
+		q.addQueuedCount(-q.unwrittenCount)
+	}
+	return needsRetry
 }
 
 // drainAccountUpdates needs no credit, because revocations wait for these updates.
@@ -233,6 +247,7 @@ func (q *Queue) appendUpdate(pushed *update, recipientCount int) {
 	if recipientCount > 0 {
 		q.connection.AppendPush(fieldGroupUpdates, pushed.encoded, q.sessionIDs)
 		q.hub.metrics.writtenCount.Add(int64(recipientCount))
+		q.unwrittenCount -= int64(recipientCount)
 		pushed.span.End(false)
 		q.drainedBytes += len(pushed.encoded) + len(q.sessionIDs)
 		q.sessionIDs = q.sessionIDs[:0]
