@@ -33,52 +33,26 @@ const (
 // SignInFunc makes the user authenticate again, and returns an OIDC ID token that contains nonce.
 type SignInFunc func(ctx context.Context, nonce string) (idToken string, err error)
 
-// Config configures a Device.
+// Config configures a Device. device.Config documents the fields.
 type Config struct {
-	// User and Name name the account and the device. Open reads both from the store.
 	User, Name string
-	// Client is the connection to the service. It is required, and the Device does not close it.
-	Client *transport.Client
-	// Store holds the device's state, and the Device does not close it. With nil, nothing is
-	// serialised and the state ends with the process.
-	Store store.Store
-	// SignIn is needed to enrol, link, recover and revoke.
-	SignIn SignInFunc
-	// Shared lets the devices of one process share public data. With nil, nothing is shared.
-	Shared *Shared
-	// IssuerKeys pins the keys that sign credentials. With nil, the device trusts the keys that the
-	// service announces over TLS.
+	Client     *transport.Client
+	Store      store.Store
+	SignIn     SignInFunc
+	Shared     *Shared
 	IssuerKeys []ed25519.PublicKey
 
-	// KeyPackageCount is the size of the KeyPackage pool. Zero means 32. With a negative value the
-	// device maintains only the last-resort package.
-	KeyPackageCount int
-	// SelfUpdateInterval is the minimum age at which a leaf is updated. Zero means 7 days. A negative
-	// value disables self-updates, including the one after joining.
-	SelfUpdateInterval time.Duration
-	// TakeoverTimeout is how long a sibling's refresh may make no progress before this device takes
-	// over. Zero means 1.5 s.
-	TakeoverTimeout time.Duration
-	// MaxReplayRecords is the largest backlog that a refresh fetches before it commits, plus one
-	// record for every 8 members. With a larger one it resyncs first. Zero means 4; see
-	// journal/replay-or-resync.md.
-	MaxReplayRecords uint64
-	// MaxLoadedGroups bounds the groups whose state stays in memory if there is a Store. Zero means
-	// 256. A higher value trades memory for refresh time; see journal/device-storage.md.
-	MaxLoadedGroups int
-	// DisableSharedRefresh makes this device leave a sibling's refresh alone until that stalls, and commit
-	// nothing for other members, for example on a metered link. See journal/shared-refresh.md.
+	KeyPackageCount      int
+	SelfUpdateInterval   time.Duration
+	TakeoverTimeout      time.Duration
+	MaxReplayRecords     uint64
+	MaxLoadedGroups      int
 	DisableSharedRefresh bool
 
-	// DeliverOwnMessages makes the device receive its own messages too, at their log position.
 	DeliverOwnMessages bool
-	// HandleEvent replaces the inbox. It is called in log order per group, before the event is
-	// durable, so events may repeat after a crash. It must not block or call the Device.
-	HandleEvent func(Event)
-	// Observe receives protocol steps, concurrently. It must not block or call the Device.
-	Observe func(Observation)
-	// Logger receives the errors of background work, which is retried. Nil discards them.
-	Logger *slog.Logger
+	HandleEvent        func(Event)
+	Observe            func(Observation)
+	Logger             *slog.Logger
 
 	// Hooks is not available through package device.
 	Hooks Hooks
