@@ -32,6 +32,8 @@ type SealWait struct {
 
 	lastInquiry, lastSenderInquiry, firstSenderInquiry time.Time
 	verdicts                                           map[string]servicepb.ExpediteResponse_Verdict
+	// hasNewEviction makes the next inquiry cover every user.
+	hasNewEviction bool
 	// budgets has the Unix millisecond at which each user's budget is full again.
 	budgets map[string]int64
 }
@@ -57,6 +59,22 @@ func (w *SealWait) StartInquiry(isSender bool, now time.Time) (isDue bool) {
 	}
 	w.lastSenderInquiry = now
 	return true
+}
+
+// SelectInquiredUsers returns the awaited users that an inquiry covers. Of those whose siblings are working
+// it takes only the first, for whom the members wait in any case. A recall would otherwise cost a call and
+// a read for each stale leaf in each InquiryInterval.
+func (w *SealWait) SelectInquiredUsers(awaitedUsers []string) (users []string) {
+	hasRefreshingUser := false
+	for _, user := range awaitedUsers {
+		isRefreshing := w.verdicts[user] == servicepb.ExpediteResponse_REFRESHING
+		if !isRefreshing || !hasRefreshingUser || w.hasNewEviction {
+			users = append(users, user)
+		}
+		hasRefreshingUser = hasRefreshingUser || isRefreshing
+	}
+	w.hasNewEviction = false
+	return users
 }
 
 // GetWaitTime returns for how long senders had waited without interruption at their latest inquiry.
@@ -90,6 +108,7 @@ func (w *SealWait) RecordVerdict(user string, verdict servicepb.ExpediteResponse
 	}
 	if previous, found := w.verdicts[user]; !found || previous != verdict {
 		w.verdicts[user] = verdict
+		w.hasNewEviction = w.hasNewEviction || verdict == servicepb.ExpediteResponse_EVICT
 		w.Version++
 	}
 }

@@ -35,9 +35,11 @@ type sealState struct {
 	isSealed bool
 	// awaitedUsers have a stale leaf whose removal the service does not propose.
 	awaitedUsers []string
+	epoch        uint64
 }
 
-func (c *call) readSealState() (state sealState, err error) {
+// readSealState reuses the users of previous if it can. Within an epoch, leaves only become stale.
+func (c *call) readSealState(previous sealState) (state sealState, err error) {
 	err = c.readSnapshot(func(view *group.View) error {
 		row := view.GetGroup(c.id)
 		if view.GetMember(c.id, c.caller.User).GetState() != korvelv1.Membership_MEMBER {
@@ -46,7 +48,10 @@ func (c *call) readSealState() (state sealState, err error) {
 		if view.HasStaleLeaf(c.id, row, c.caller.User) {
 			return newStaleLeafError(c.caller.User)
 		}
-		if state.isSealed = group.IsSealed(row); state.isSealed {
+		state.isSealed, state.epoch = group.IsSealed(row), row.GetEpoch()
+		if state.epoch == previous.epoch && !row.GetHasRemovals() && int(row.GetStaleLeafCount()) == len(previous.awaitedUsers) {
+			state.awaitedUsers = previous.awaitedUsers
+		} else if state.isSealed {
 			state.awaitedUsers = slices.DeleteFunc(view.ListStaleUsers(c.id), func(user string) bool {
 				return row.HasRemovals && view.GetRemoval(c.id, user) != nil
 			})
@@ -79,13 +84,13 @@ func (c *call) waitAsSender(timeout time.Duration) (sealState, error) {
 func (c *call) waitForRefreshes(coordinator *coordinator, timeout time.Duration, isSender bool) (state sealState, err error) {
 	for deadline := time.Now().Add(timeout); ; {
 		version := coordinator.getVersion()
-		err = coordinator.runUnlocked(func() (err error) { state, err = c.readSealState(); return err })
+		err = coordinator.runUnlocked(func() (err error) { state, err = c.readSealState(state); return err })
 		if err != nil || len(state.awaitedUsers) == 0 {
 			return state, err
 		}
 		now := time.Now()
 		if coordinator.sealWait.StartInquiry(isSender, now) {
-			c.startInquiry(state.awaitedUsers, isSender, coordinator.sealWait.GetWaitTime())
+			c.startInquiry(coordinator.sealWait.SelectInquiredUsers(state.awaitedUsers), isSender, coordinator.sealWait.GetWaitTime())
 		}
 		if !now.Before(deadline) || c.ctx.Err() != nil || !isSender && !coordinator.sealWait.ExpectsRefresh(state.awaitedUsers) {
 			return state, nil

@@ -1,0 +1,28 @@
+package group
+
+import (
+	"slices"
+	"testing"
+
+	"korvel.example/korvel/internal/servicepb"
+)
+
+func TestInquiryCoversOneRefreshingUserUntilAnEviction(t *testing.T) {
+	var wait SealWait
+	users := []string{"a", "b", "c", "d"}
+	requireSelection := func(expected ...string) {
+		t.Helper()
+		if selected := wait.SelectInquiredUsers(users); !slices.Equal(selected, expected) {
+			t.Fatalf("the inquiry covers %v, expected %v", selected, expected)
+		}
+	}
+	requireSelection(users...)
+	for _, user := range users[:3] {
+		wait.RecordVerdict(user, servicepb.ExpediteResponse_REFRESHING)
+	}
+	wait.RecordVerdict("d", servicepb.ExpediteResponse_UNDECIDED)
+	requireSelection("a", "d")
+	wait.RecordVerdict("a", servicepb.ExpediteResponse_EVICT)
+	requireSelection(users...)
+	requireSelection("a", "b", "d")
+}
