@@ -61,6 +61,10 @@ One pair of overlapping runs of `zone-loss-small.toml`, at 31.4 and 31.5 Mbit/s:
 
 Latency was not normal at the end of either. In both, a returned node never took its shards back, so their leaders' links stayed full.
 
+Appends to a lagging follower wait for the link, and that wait kept it lagging. Small appends to a healthy preferred leader now use the
+replication lane. In two runs all shards were back within 22 s, 251 and 60 calls failed, none of them the probe's, and the second was normal
+65 s after the zone's return. I had first discarded this change, after one run without the moves that took as long as 30 s.
+
 ## What failed
 
 | Attempt | Result |
@@ -68,9 +72,8 @@ Latency was not normal at the end of either. In both, a returned node never took
 | Newest-first only after a wait of 15 s | 2,125 failed calls |
 | That, and catch-up with the weight of new records | 1,922 |
 | That, and sends paused only at a push lag of 10 s | 944, with lags of over 100 s |
-| Small appends to a lagging preferred leader in the replication lane | Its shards still returned 20-30 s after the zone. Not kept |
 
-The first three ran together on a host that was 97% busy, at about 29 Mbit/s and with no control, so they show only that none is a cure.
+The three ran together on a host that was 97% busy, at about 29 Mbit/s and with no control, so they show only that none is a cure.
 
 I expected holding until the next use to remove most commit bytes. It only moves them. The remedy is smaller commits, which filled trees give and
 these workloads exclude.

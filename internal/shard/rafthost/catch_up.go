@@ -61,7 +61,13 @@ func (r *replica) selectAppendLane(to ReplicaID, message *raftpb.Message) peer.L
 		}
 	}
 	l := r.leadership.Load()
-	if l == nil || committedBytes < minCatchUpBytes && !l.getFollower(to).isLagging {
+	if l == nil {
+		return peer.LaneReplication
+	}
+	f, targets := l.getFollower(to), r.host.loop.targets[r.id]
+	isPreferred := len(targets) > 0 && targets[0] == to.NodeID()
+	// On a full link, the wait in any other lane would keep the preferred leader lagging, and so a follower.
+	if committedBytes < minCatchUpBytes && (!f.isLagging || isPreferred && f.impairments == 0) {
 		return peer.LaneReplication
 	}
 	others := slices.DeleteFunc(excludeReplica(r.membership.Voters, to), func(voter ReplicaID) bool {
@@ -71,7 +77,7 @@ func (r *replica) selectAppendLane(to ReplicaID, message *raftpb.Message) peer.L
 		return peer.LaneReplication
 	}
 	// A cluster is short of capacity until the preferred leader can take over again.
-	if targets := r.host.loop.targets[r.id]; len(targets) > 0 && targets[0] == to.NodeID() {
+	if isPreferred {
 		return peer.LaneStream
 	}
 	return peer.LaneBulk
