@@ -123,7 +123,8 @@ func (r *replicator) runTicks() {
 		if err != nil {
 			continue
 		}
-		if r.requestPosition(status.State.Position); !r.guard.needsTick.Load() {
+		r.requestPosition(status.State.Position)
+		if !r.guard.needsTick.Load() {
 			continue
 		}
 		delay = tickInterval
