@@ -62,6 +62,14 @@ These runs had a raised priority on a machine with a load average of 80 to 200.
 The last row is a regression, of which 10 to 15 ms precede the acknowledgement. The guess was that a helper's small commits leave its uplink idle. Mixing the sizes up to 64 members
 showed no gain above the noise (1,188, 1,537 and 909 ms, against 903 and 1,430), and was dropped. The cause was not found.
 
+## A recall is bound by the leaders
+
+With the present policy `recall.toml` took 23 s at the median and 28.6 s at most on separate machines, one of which lost a quarter of its CPU time to its host. Another node led 13 shards, and
+used over 6 of its 8 cores while its gateway answered about 1,500 handshakes a second. No profile was taken. By the code, each group with a waiting sender called the account and read the row of
+every stale user four times a second, and each waiter scanned those users at every wake-up. An inquiry now covers one working user, and a waiter reuses its list.
+
+The gain is not known. One run on a machine with a load average of up to 270 took 21 and 26 s, with no violation.
+
 ## What a delegation costs the others
 
 `go test ./mls -run xxx -bench 'Delegation$'`: 111 members, a random committer, means of 8 trees. The machine was overloaded, so only the ratios of the times count.
