@@ -87,6 +87,9 @@ Three nodes, with four shards, on one shared machine whose load average was 50 o
   lease lasts at least 15 s, and a late holder stops. Restoring the *same* backup twice still makes online devices rebuild all their groups.
 - A test once found no fence after a copy by hand and the loss of all ledgers. A shard recorded that it had a ledger only with its second
   tick, so a copy from its first second expected none. It now records that before it serves.
+- With a ledger that lacked inner commits, a sibling reported a gap over a new message in 2 of 36 runs. The guess was that it did not wait
+  for the derivation epoch of the first sibling's inner resync. It did get that epoch, but without the secrets that the sender had already
+  used and deleted. Waiting for the siblings would not help an offline one, so those deletions are now deferred by a day.
 
 ## Planted bugs
 

@@ -26,6 +26,8 @@ const maxPushedUpdates = 256
 type account struct {
 	device          *Device
 	revocationCount atomic.Uint64
+	// retentionEndUnixMs is until when consumeOperation defers its deletions.
+	retentionEndUnixMs atomic.Int64
 	// changed is broadcast after each update.
 	changed signal
 

@@ -171,9 +171,16 @@ func (d *Device) consumeIfRefused(operation *virtualclient.Operation, err error)
 }
 
 // consumeOperation deletes the secret of operation from memory at once, and from the store soon.
+// After a rollback of the inner group it first waits for the end of rollbackSecretRetention.
 func (d *Device) consumeOperation(operation *virtualclient.Operation) {
+	if operation == nil {
+		return
+	} else if delay := time.Until(time.UnixMilli(d.account.retentionEndUnixMs.Load())); delay > 0 {
+		time.AfterFunc(delay, func() { d.consumeOperation(operation) })
+		return
+	}
 	d.keyring.Consume(operation)
-	if operation != nil && d.writer != nil {
+	if d.writer != nil {
 		d.scheduleTask(&d.keyringTask, func(ctx context.Context) error {
 			defer d.saveKeyring()
 			return backoff.Sleep(ctx, keyringSaveDelay)

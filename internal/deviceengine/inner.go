@@ -110,7 +110,7 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 		a.stored.InnerGroup = encoded
 	}
 	a.sealEpochForBackups(transition, record.Credential, issued != nil)
-	a.dropRolledBackEpochs(transition.Inner)
+	a.applyInnerRollback(transition.Inner)
 	a.inner = transition.Inner
 	a.stored.PendingTransition, a.stored.InnerIsLost = nil, false
 	a.trimRevokedKeys()

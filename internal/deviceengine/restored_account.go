@@ -6,11 +6,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"korvel.example/korvel/device/transport"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
+
+// rollbackSecretRetention is how long a device keeps its used operation secrets after it has resynced a
+// rolled-back inner group. Its siblings cannot follow that resync, so they need the secrets in a transfer.
+const rollbackSecretRetention = 24 * time.Hour
 
 var (
 	errLostRevocation = fmt.Errorf("%w: a restore has lost a revocation that this device has seen; recover the account",
@@ -38,11 +43,13 @@ func (a *account) mayRollBackInnerGroup() bool {
 	return a.stored.InnerIsLost && korvelv1.GetIncarnation(a.stored.Sequence) > korvelv1.GetIncarnation(a.credential.Epoch)
 }
 
-// dropRolledBackEpochs deletes the derivation epochs whose numbers the inner group will use again.
-func (a *account) dropRolledBackEpochs(next *virtualclient.InnerGroup) {
+// applyInnerRollback deletes the derivation epochs whose numbers the inner group will use again, and
+// starts rollbackSecretRetention.
+func (a *account) applyInnerRollback(next *virtualclient.InnerGroup) {
 	if !a.mayRollBackInnerGroup() {
 		return
 	}
+	a.retentionEndUnixMs.Store(time.Now().Add(rollbackSecretRetention).UnixMilli())
 	for _, epoch := range a.device.keyring.Epochs() {
 		if epoch.Number() >= next.Group().Epoch() {
 			a.device.keyring.DropEpoch(epoch.ID())

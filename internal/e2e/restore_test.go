@@ -186,6 +186,27 @@ func TestRestoreOnNewMachinesFromAnOlderCopyOfTheLedgers(t *testing.T) {
 	s.verifyRevocation(phone, tablet)
 }
 
+// The tablet can get the derivation epoch of the phone's inner resync only from the phone, which has used it by then.
+func TestSiblingThatResyncsItsInnerGroupLaterReadsTheNewMessages(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone, tablet := s.linkDevice("phone"), s.linkDevice("tablet")
+	s.createGroups(1)
+	s.stealLaptop()
+	s.revokeLaptop(phone)
+	rollBack, copied := s.createBackup(), s.copyLedgers()
+	s.startDevice(phone.LinkSibling, s.user, "watch", nil)
+	s.updateLeaves(phone, 1)
+	s.requireNoError(tablet.Sync(s.ctx))
+	tablet.Disconnect()
+	s.colleague.Disconnect() // The phone must rebuild the group.
+	rollBack((*localcluster.Node).EraseLedger)
+	s.resumeShards(restore.Options{Sources: []ledger.Source{copied}, Policy: restore.TrustNewestCopy})
+
+	later := s.sendMessages(phone, s.groups[0], "later", 1)
+	tablet.Connect()
+	s.waitForTexts(later, tablet)
+}
+
 func TestSecondRestoreOfTheSameBackup(t *testing.T) {
 	s := newRestoreScenario(t)
 	phone := s.linkDevice("phone")
