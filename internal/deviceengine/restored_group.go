@@ -185,7 +185,8 @@ func (g *group) rebuildGroup(ctx context.Context, lease *korvelv1.LeaseRepairRes
 		_, err = g.submitUntilAccepted(ctx, commitPlan{remove: lease.RemovedUsers}, g.ensureCurrentWithoutRepair)
 	}
 	if err == nil {
-		err = g.replaceUnchangedLeaves(ctx, g.getView().epoch)
+		// The restore has voided the single-use KeyPackages, and a last-resort one may be older than its leaf (I3).
+		err = g.replaceUnchangedLeaves(ctx, g.getView().epoch, g.device.claimAfterUpload)
 	}
 	if err == nil {
 		_, err = g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{Release: true, RebuiltSequence: lease.RestoreSequence})

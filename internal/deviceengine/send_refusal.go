@@ -103,7 +103,7 @@ func (g *group) awaitUnseal(ctx context.Context, epoch uint64) error {
 		case errors.Is(err, ErrNotMember):
 			return g.sync(ctx)
 		case err != nil:
-			return err
+			return fmt.Errorf("waiting in group %s, which a revocation has sealed: %w", g.id, err)
 		case reply.GetMissed() == nil:
 			return fmt.Errorf("%w: no AwaitUnsealResponse", errInvalidResponse)
 		}

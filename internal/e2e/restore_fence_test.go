@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/restore"
 )
@@ -53,4 +54,28 @@ func TestSyncGroupDuringARestoreThatLosesARejoin(t *testing.T) {
 	s.resumeShards(restore.Options{})
 	s.requireNoError(<-result)
 	s.verifyConvergence(group, phone, s.colleague)
+}
+
+func TestRebuildWaitsForAConnectedMembersKeyPackages(t *testing.T) {
+	s := newRestoreScenario(t)
+	// The hook keeps the phone from rebuilding, and from replacing the KeyPackages that the revocation voids.
+	phone := s.linkDevice("phone", func(config *deviceengine.Config) { config.Hooks.DisableRefresh = true })
+	s.createGroups(1)
+	group := s.groups[0]
+	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+	s.requireSuccess(phone.UpdateLeaf(s.ctx, group))
+	rollBack := s.createBackup()
+	s.updateLeaves(s.colleague, 1)
+	s.requireNoError(phone.SyncGroup(s.ctx, group))
+	s.colleague.Disconnect()
+	rollBack()
+	s.resumeShards(restore.Options{})
+	s.waitForKind(phone, group, deviceengine.EventRestored)
+
+	s.colleague.Connect()
+	uploadResult := make(chan error, 1)
+	time.AfterFunc(time.Second, func() { uploadResult <- phone.UploadKeyPackages(s.ctx, 1) })
+	later := s.sendMessages(s.colleague, group, "later", 1)
+	s.requireNoError(errors.Join(<-uploadResult, phone.SyncGroup(s.ctx, group)))
+	s.waitForTexts(later, phone)
 }
