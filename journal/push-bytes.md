@@ -74,6 +74,7 @@ replication lane. In two runs all shards were back within 22 s, 251 and 60 calls
 | That, and sends paused only at a push lag of 10 s | 944, with lags of over 100 s |
 
 The three ran together on a host that was 97% busy, at about 29 Mbit/s and with no control, so they show only that none is a cure.
+With all the changes above, the first had 30 and 818 failed calls in two runs with a saturated load generator. It was not kept.
 
 I expected holding until the next use to remove most commit bytes. It only moves them. The remedy is smaller commits, which filled trees give and
 these workloads exclude.
