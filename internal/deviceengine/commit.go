@@ -161,7 +161,7 @@ func (g *group) attemptCommit(ctx context.Context, plan commitPlan, conflict *ko
 			err = a.sync(ctx)
 		}
 	} else {
-		err = a.useGeneration(ctx, virtualclient.OperationLeafNode, attempt)
+		err = g.useLeafGeneration(ctx, attempt)
 	}
 	if isAnyError(err, errNotActive, errStateChanged) {
 		return attemptResult{}, nil

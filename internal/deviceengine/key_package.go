@@ -135,15 +135,39 @@ func (d *Device) replenishKeyPackages(ctx context.Context) error {
 	return d.fillPool(ctx)
 }
 
+func (d *Device) countKeyPackages(ctx context.Context) (availableCount uint32, hasLastResort bool, err error) {
+	request := &korvelv1.Request{Body: &korvelv1.Request_CountKeyPackages{CountKeyPackages: &korvelv1.CountKeyPackagesRequest{}}}
+	response, err := d.account.call(ctx, request)
+	return response.GetKeyPackageCount().GetAvailableCount(), response.GetKeyPackageCount().GetHasLastResort(), err
+}
+
+// ensureLastResort returns once the account has a last-resort KeyPackage of at least credentialEpoch.
+func (d *Device) ensureLastResort(ctx context.Context, credentialEpoch uint64) error {
+	a := d.account
+	if err := a.lastResortMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer a.lastResortMutex.unlock()
+	if a.lastResortEpoch >= credentialEpoch {
+		return nil
+	}
+	_, hasLastResort, err := d.countKeyPackages(ctx)
+	if err == nil && !hasLastResort {
+		err = d.uploadKeyPackages(ctx, 0, true)
+	}
+	if err == nil {
+		a.lastResortEpoch = credentialEpoch
+	}
+	return err
+}
+
 func (d *Device) fillPool(ctx context.Context) error {
 	if err := d.account.uploadMutex.lock(ctx); err != nil {
 		return err
 	}
 	defer d.account.uploadMutex.unlock()
 	for delay := backoff.DrawJitter(maxReplenishDelay); ; delay = 0 {
-		request := &korvelv1.Request{Body: &korvelv1.Request_CountKeyPackages{CountKeyPackages: &korvelv1.CountKeyPackagesRequest{}}}
-		response, err := d.account.call(ctx, request)
-		availableCount, hasLastResort := response.GetKeyPackageCount().GetAvailableCount(), response.GetKeyPackageCount().GetHasLastResort()
+		availableCount, hasLastResort, err := d.countKeyPackages(ctx)
 		if err != nil || !d.isPoolLow(availableCount, hasLastResort) {
 			return err
 		} else if delay == 0 || !hasLastResort {

@@ -9,6 +9,7 @@ import (
 
 	"korvel.example/korvel/internal/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
 )
 
 // After a restore, a member that had applied a lost commit has deleted the secrets of the restored epoch.
@@ -132,6 +133,19 @@ func (g *group) rebuildBeforeCommit(ctx context.Context, plan commitPlan) error 
 		return err
 	}
 	return g.sync(ctx)
+}
+
+// useLeafGeneration is useGeneration for a new own leaf. After a restore, it first ensures that the ledger has
+// a KeyPackage with which the next rebuild can replace that leaf (I3). A refresh does not wait for that.
+func (g *group) useLeafGeneration(ctx context.Context, use func(generation) error) error {
+	return g.device.account.useGeneration(ctx, virtualclient.OperationLeafNode, func(next generation) error {
+		if korvelv1.GetIncarnation(next.credentialEpoch) > 0 && !g.getView().isStale(next.revocationCount) {
+			if err := g.device.ensureLastResort(ctx, next.credentialEpoch); err != nil {
+				return err
+			}
+		}
+		return use(next)
+	})
 }
 
 // ensureRebuilt returns once the group accepts messages after a restore. wasPending is false if it already did.
