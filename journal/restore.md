@@ -79,7 +79,7 @@ Three nodes, with four shards, on one shared machine whose load average was 50 o
 - An idle shard never refilled an emptied ledger. Its leader now asks each copy every 3 s.
 - With 3,000 users, one device reported a gap over two later messages. Its sibling had made an ordinary commit with a new credential
   before the rebuild, and the user's KeyPackages were still too old to replace that leaf (I3). A commit now starts the rebuild first.
-  Removals and refreshes do not, so they keep that window, which lasts until the next upload of KeyPackages.
+  Removals and refreshes do not: see the next section.
 - That run made 1.26 million authentication attempts. Each end of a session started one more loop of retries. Only the latest continues now,
   and the run makes 244,000, nearly all while the shards are fenced.
 - A second restore made all idle groups commit at once. When those commits became rebuilds, their leases expired under the load, and each
@@ -90,6 +90,22 @@ Three nodes, with four shards, on one shared machine whose load average was 50 o
 - With a ledger that lacked inner commits, a sibling reported a gap over a new message in 2 of 36 runs. The guess was that it did not wait
   for the derivation epoch of the first sibling's inner resync. It did get that epoch, but without the secrets that the sender had already
   used and deleted. Waiting for the siblings would not help an offline one, so those deletions are now deferred by a day.
+
+## Rebuilds that skipped a member
+
+In a randomized run, an online device lost the first message after a third restore. Its user had rebuilt the group after the
+second, with a new credential, and the nodes stopped 0.4 s later. The pool is refilled after up to 0.5 s of jitter, so the likely state
+was a leaf in the backup that no KeyPackage in the ledger could replace (I3). A test that builds this state loses the same message.
+Reading the rebuild found two more ways to skip a member.
+
+| Cause | Change | Cost |
+|---|---|---|
+| A connected user has yet to upload | The claim waits for the upload | Up to 10 s |
+| The leaf is newer than the last-resort KeyPackage. Waiting does not help an offline user | After a restore, a device uploads that KeyPackage before its first leaf with a new credential | One count and at most one upload for each credential and start of a device. Refreshes are exempt, so no revocation waits |
+| A claim had no answer for 10 s, or failed because the rebuilder disconnected | Only a final refusal ends a claim | The group accepts no message while a member's account shard is unavailable, and each new holder of the lease repeats the rebuild |
+| A sibling's removal or refresh changed the leaf during the rebuild, which counted as a replacement | Only a leaf from a KeyPackage counts | At most five more rounds |
+
+A user who has no valid KeyPackage and no connected device is still skipped. Waiting for that user would close the group without limit.
 
 ## Planted bugs
 

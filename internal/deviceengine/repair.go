@@ -147,7 +147,7 @@ func (g *group) restoreMembers(ctx context.Context, locked groupView) error {
 	defer cancel()
 	// Without a resync of its own, an earlier holder has restored this device after its term.
 	if g.getView().resyncSequence > locked.resyncSequence {
-		if err := g.replaceUnchangedLeaves(ctx, locked.lockoutEpoch, g.device.claimKeyPackage); err != nil {
+		if err := g.replaceUnchangedLeaves(ctx, locked.lockoutEpoch); err != nil {
 			return err
 		}
 	}

@@ -35,7 +35,7 @@ type claimFunc func(ctx context.Context, user string, minCredentialEpoch uint64)
 
 // replaceUnchangedLeaves replaces the leaves of epoch that the group still has. The user of any other
 // leaf has committed or joined since. A user with no usable KeyPackage keeps the leaf, and resyncs.
-func (g *group) replaceUnchangedLeaves(ctx context.Context, epoch uint64, claim claimFunc) error {
+func (g *group) replaceUnchangedLeaves(ctx context.Context, epoch uint64) error {
 	remaining, err := g.listLeaves(ctx, epoch)
 	for round := 0; err == nil && len(remaining) > 0 && round < maxClaimRounds; round++ {
 		err = g.compute(ctx, func(t *transaction) (err error) {
@@ -46,7 +46,7 @@ func (g *group) replaceUnchangedLeaves(ctx context.Context, epoch uint64, claim 
 			return err
 		}
 		var claimed []replacement
-		claimed, remaining = claimReplacements(ctx, remaining, claim)
+		claimed, remaining = claimReplacements(ctx, remaining, g.device.claimKeyPackage)
 		err = g.commitReplacements(ctx, claimed)
 	}
 	return err
@@ -101,10 +101,13 @@ func claimReplacements(ctx context.Context, leaves []replacement, claim claimFun
 	_ = runParallel(ctx, len(leaves), maxSmallCalls, func(ctx context.Context, position int) error {
 		if index := order[position]; ctx.Err() == nil {
 			owner := readCredential(leaves[index].leaf.Credential)
-			if keyPackage, err := claim(ctx, owner.User, owner.Epoch); err == nil {
+			keyPackage, err := claim(ctx, owner.User, owner.Epoch)
+			if err == nil {
 				leaves[index].keyPackage, _ = mls.ParseKeyPackage(keyPackage.Data) // claimKeyPackage has parsed it.
 			}
-			isAnswered[index] = ctx.Err() == nil
+			refusal, isRefusal := errors.AsType[*korvelv1.Error](err)
+			isFinal := isRefusal && !refusal.Code.IsRetryable() || errors.Is(err, errInvalidResponse)
+			isAnswered[index] = isFinal && ctx.Err() == nil
 		}
 		return nil
 	})

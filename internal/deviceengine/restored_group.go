@@ -190,8 +190,7 @@ func (g *group) rebuildGroup(ctx context.Context, lease *korvelv1.LeaseRepairRes
 	}
 	if err == nil {
 		// The term may have ended meanwhile, and the next holder may have finished.
-		current, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{OnlyForRebuild: true})
-		if current.GetRestoreSequence() != lease.RestoreSequence {
+		if isPending, err := g.isRebuildPending(ctx, lease.RestoreSequence); !isPending {
 			return err
 		}
 	}
@@ -199,8 +198,7 @@ func (g *group) rebuildGroup(ctx context.Context, lease *korvelv1.LeaseRepairRes
 		_, err = g.submitUntilAccepted(ctx, commitPlan{remove: lease.RemovedUsers}, g.ensureCurrentWithoutRepair)
 	}
 	if err == nil {
-		// The restore has voided the single-use KeyPackages, and a last-resort one may be older than its leaf (I3).
-		err = g.replaceUnchangedLeaves(ctx, g.getView().epoch, g.device.claimAfterUpload)
+		err = g.replaceAllLeaves(ctx, lease.RestoreSequence, g.device.newRebuildClaim())
 	}
 	if err == nil {
 		_, err = g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{Release: true, RebuiltSequence: lease.RestoreSequence})

@@ -1,0 +1,116 @@
+package e2e
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/internal/restore"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// linkPhoneWithoutUploads creates one group. The returned phone is the user's only connected device, and
+// uploads no KeyPackage in the background.
+func (s *restoreScenario) linkPhoneWithoutUploads() *fixture.Device {
+	phone := s.linkDevice("phone", func(config *deviceengine.Config) { config.Hooks.DisableRefresh = true })
+	s.createGroups(1)
+	s.verifyConvergence(s.groups[0], phone, s.laptop, s.colleague)
+	s.laptop.Disconnect()
+	return phone
+}
+
+// The phone's rebuild gives its leaf a newer credential than that of the last-resort KeyPackage in the first backup.
+func TestSecondRestoreReplacesTheLeafOfTheFirstRebuilder(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone := s.linkPhoneWithoutUploads()
+	group := s.groups[0]
+	s.createBackup()()
+	s.resumeShards(restore.Options{})
+	s.waitForTexts(s.sendMessages(phone, group, "first", 1), s.colleague)
+
+	rollBack := s.createBackup()
+	s.requireSuccess(s.colleague.UpdateLeaf(s.ctx, group))
+	s.requireNoError(phone.SyncGroup(s.ctx, group))
+	phone.Disconnect()
+	rollBack()
+	s.resumeShards(restore.Options{})
+
+	later := s.sendMessages(s.colleague, group, "later", 1)
+	phone.Connect()
+	s.requireNoError(phone.Sync(s.ctx))
+	s.waitForTexts(later, phone)
+}
+
+// A removal does not wait for the rebuild. It changes the user's leaf by a commit that the laptop cannot follow.
+func TestRestoreReplacesALeafThatChangesDuringTheRebuild(t *testing.T) {
+	s := newRestoreScenario(t)
+	var beforeCommit atomic.Pointer[func()]
+	rebuilder := s.enrolUser("rebuilder", func(config *deviceengine.Config) {
+		config.Observe = func(observation deviceengine.Observation) {
+			if observation.Kind != deviceengine.ObservedCommitAttempt || observation.External {
+				return
+			} else if callback := beforeCommit.Swap(nil); callback != nil {
+				(*callback)()
+			}
+		}
+	})
+	phone := s.linkDevice("phone")
+	s.createGroups(1, rebuilder.User())
+	group := s.groups[0]
+	s.verifyConvergence(group, phone, s.laptop, s.colleague, rebuilder)
+	phone.Disconnect()
+	rebuilder.Disconnect()
+	rollBack := s.createBackup()
+	s.requireSuccess(s.colleague.UpdateLeaf(s.ctx, group))
+	s.requireNoError(s.laptop.SyncGroup(s.ctx, group))
+	s.laptop.Disconnect()
+	s.colleague.Disconnect()
+	rollBack()
+	s.resumeShards(restore.Options{})
+	for _, d := range []*fixture.Device{phone, rebuilder} {
+		d.Connect()
+		s.waitForKind(d, group, deviceengine.EventRestored)
+	}
+
+	removalResult := make(chan error, 1)
+	beforeCommit.Store(new(func() {
+		_, err := phone.RemoveMembers(s.ctx, group, s.colleague.User())
+		removalResult <- err
+	}))
+	later := s.sendMessages(rebuilder, group, "later", 1)
+	s.requireNoError(<-removalResult)
+	s.laptop.Connect()
+	s.waitForTexts(later, s.laptop, phone)
+}
+
+func TestRestoreRepeatsAnUnansweredClaim(t *testing.T) {
+	const unansweredClaimCount = 5 // An ordinary repair makes no more.
+	s := newRestoreScenario(t)
+	var mutex sync.Mutex
+	unansweredClaims := map[string]bool{}
+	client := s.Dial(transport.Config{Observe: func(attempt transport.Attempt) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		id := string(attempt.Request.GetClaimKeyPackage().GetClaimId())
+		if id != "" && (unansweredClaims[id] || len(unansweredClaims) < unansweredClaimCount) {
+			unansweredClaims[id] = true
+			attempt.Response.Body = &korvelv1.Response_Error{Error: &korvelv1.Error{Code: korvelv1.Error_UNAVAILABLE}}
+		}
+	}})
+	rebuilder := s.enrolUser("rebuilder", func(config *deviceengine.Config) { config.Client = client })
+	group, err := s.colleague.CreateGroupWith(s.ctx, rebuilder.User())
+	s.requireNoError(err)
+	s.verifyConvergence(group, s.colleague, rebuilder)
+	rollBack := s.createBackup()
+	s.requireSuccess(s.colleague.UpdateLeaf(s.ctx, group))
+	s.colleague.Disconnect()
+	rollBack()
+	s.resumeShards(restore.Options{})
+
+	later := s.sendMessages(rebuilder, group, "later", 1)
+	s.colleague.Connect()
+	s.waitForTexts(later, s.colleague)
+}
