@@ -22,6 +22,8 @@ const (
 	maxConflictDelay = 4 * time.Second
 	// maxQueuedCommitDelay replaces it for a member's commit, which the service queues and delays itself.
 	maxQueuedCommitDelay = 100 * time.Millisecond
+	// obsoletePollInterval is the period at which a commit that waits for commitMutex calls isObsolete.
+	obsoletePollInterval = 50 * time.Millisecond
 )
 
 // errStateChanged reports that the group has changed since the attempt was planned.
@@ -41,6 +43,8 @@ type commitPlan struct {
 	needsPath bool
 	// isObsolete, if set, cancels the commit when another one has had its effect.
 	isObsolete func(groupView) bool
+	// isLeafUpdate marks a plan of updateLeaf.
+	isLeafUpdate bool
 }
 
 // canPropose reports that an Update proposal in another member's commit has the effect of p.
@@ -54,6 +58,8 @@ type ownProposal struct {
 	operation *virtualclient.Operation
 	// position is set when the device applies a commit that covers the proposal.
 	position atomic.Pointer[Position]
+	// updateCallCount is leafUpdate.callCount for the proposal's leaf.
+	updateCallCount uint64
 }
 
 // attemptResult is the outcome of one submission. Unless accepted is set, try again.
@@ -80,11 +86,31 @@ type submission struct {
 func (g *group) commit(ctx context.Context, plan commitPlan) (Position, error) {
 	if err := g.rebuildBeforeCommit(ctx, plan); err != nil {
 		return Position{}, err
-	} else if err := g.commitMutex.lock(ctx); err != nil {
+	} else if isLocked, err := g.lockUnlessObsolete(ctx, plan); !isLocked {
 		return Position{}, err
 	}
 	defer g.commitMutex.unlock()
 	return g.submitUntilAccepted(ctx, plan, g.ensureCurrent)
+}
+
+// lockUnlessObsolete acquires commitMutex, unless plan becomes obsolete first. The holder can lose many
+// epochs, and a Send that needed only one of them to end must not wait for it.
+func (g *group) lockUnlessObsolete(ctx context.Context, plan commitPlan) (isLocked bool, err error) {
+	for {
+		released := g.commitMutex.tryLock()
+		if released == nil {
+			return true, nil
+		}
+		select {
+		case <-released:
+		case <-time.After(obsoletePollInterval):
+		case <-ctx.Done():
+			return false, context.Cause(ctx)
+		}
+		if plan.isObsolete != nil && plan.isObsolete(g.getView()) {
+			return false, nil
+		}
+	}
 }
 
 // submitUntilAccepted is commit without commitMutex. prepareState precedes each attempt.
@@ -103,10 +129,13 @@ func (g *group) submitUntilAccepted(ctx context.Context, plan commitPlan, prepar
 		}
 		for _, proposal := range proposals {
 			if position := proposal.position.Load(); position != nil {
+				g.recordLeafUpdate(plan, *position, proposal.updateCallCount)
 				return *position, nil
 			}
 		}
+		updateCallCount := g.updateCallCount.Load()
 		if result, err = g.attemptCommit(ctx, plan, result.conflict); result.proposal != nil {
+			result.proposal.updateCallCount = updateCallCount
 			proposals = append(proposals, result.proposal)
 		} else if isAnyError(err, ErrNotMember, ErrAlreadyMember) && attemptCount == 1 {
 			// The state may be behind, or the leaf evicted.
@@ -118,6 +147,7 @@ func (g *group) submitUntilAccepted(ctx context.Context, plan commitPlan, prepar
 		if result.accepted.Sequence != 0 {
 			// The commit is accepted whatever happens here, and followLog repeats a failed catch-up.
 			_ = g.catchUp(ctx)
+			g.recordLeafUpdate(plan, result.accepted, updateCallCount)
 			return result.accepted, nil
 		}
 		if err := backoff.Sleep(ctx, computeConflictDelay(result.conflict, attemptCount)); err != nil {

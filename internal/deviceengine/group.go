@@ -194,6 +194,9 @@ type group struct {
 	// refusalMutex lets one sender at a time wait for a seal's end or make a deposit. depositCount counts those.
 	refusalMutex contextMutex
 	depositCount atomic.Uint32
+	// updateCallCount counts the calls of updateLeaf. lastLeafUpdate is written under commitMutex.
+	updateCallCount atomic.Uint64
+	lastLeafUpdate  atomic.Pointer[leafUpdate]
 	// removalsRepeatedAt is the cursor at which repeatLostRemovals last succeeded.
 	removalsRepeatedAt atomic.Uint64
 	// submittedLevels has a bit for each priority at which a job for the queue is waiting or running.
