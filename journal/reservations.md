@@ -109,6 +109,39 @@ with no request in the leader blocks nobody, and the count of unused turns lives
 
 The second row is worse. The guess was that a collection ends before a slow user can answer, but doubling its length changed nothing. The cause was not found.
 
+## Failure: a backlog inside each device
+
+`audit.toml` on separate machines at cc9c25e had 1,121 calls time out after 60 s: 897 leaf updates, 179 sends, and 45 reconnects that waited for
+them. Nearly all were in the group that is offered 40 updates a second. The first guess was the merged scheduler, but the history points elsewhere:
+
+| Seconds | Epochs of that group | Conditions |
+|---|---|---|
+| 0-45 | About 25 a second | |
+| 45-60 | 30 in total | A slow disk and power losses; refreshes go first |
+| 60-75 | 108 | Links are capped from second 65 |
+| 75-110 | 20 | A zone is partitioned on capped links, and then the delayed refreshes go first |
+| 110-150 | About 12 a second | The group is often sealed |
+
+The calls accumulated in about 45 devices, behind `commitMutex`. The service shares a commit between users, but a device submitted one call at a time, so
+each call needed an epoch of its own. The mutex has no order, so an old call could keep losing it to new ones. A Send that must first end the epoch (its device
+has a proposal outstanding, or an eviction is due) waited for the same mutex, even after another member had ended that epoch. The group accepted sends
+in seconds 73, 112 and 122, yet sends kept timing out until after second 160.
+
+Now one accepted leaf ends every `UpdateLeaf` call that began before its keys were derived, and a commit that becomes obsolete stops waiting for the mutex.
+`TestConcurrentLeafUpdatesOfADeviceShareCommits` (40 epochs for 40 calls before) and `TestObsoleteCommitStopsWaitingForTheMutex` keep the cases.
+
+Neither of two local runs isolates the timeouts. Both had 400 users, that group, a revocation every 1.8 s and three pauses of the group's quorum. One run of each:
+
+| Pauses | Version | Failed calls | Slowest acknowledgement | Update proposals |
+|---|---|---|---|---|
+| 20-22 s, 5 s apart | Before | 0 | 60.2 s | 3,546 |
+| | After | 0 | 47.1 s | 1,092 |
+| 30-31 s, 2 s apart | Before | 2,612 | Timeout | 162 |
+| | After | 2,560 | Timeout | 76 |
+
+In the second, calls failed in small groups too, so 2 s is probably too short for the shard to recover. Updates still have no bound while refreshes take every
+epoch. The history also has a stall of about 4 s at second 171, with every request parked in the leader. Unused turns are the guess, which was not tested.
+
 ## Other users' latency during a revocation
 
 The simulator reports an acknowledgement p99 of seconds during a revocation of 3,000 groups. The guess
