@@ -179,6 +179,7 @@ func (d *Device) requestMissedRecords(ctx context.Context, groups *[]*group) err
 // confirmHeads returns the active groups whose heads it has read linearizably. It has most of the records
 // up to those heads pushed.
 func (d *Device) confirmHeads(ctx context.Context) (isConfirmed map[*group]bool, err error) {
+	defer d.suspendFetches()()
 	confirmed, unconfirmed, err := d.compareHeads(ctx, true)
 	if slices.ContainsFunc(unconfirmed, func(g *group) bool { return g.getView().status == statusActive }) {
 		if err = d.sendCursors(ctx, unconfirmed); err == nil {
@@ -193,7 +194,6 @@ func (d *Device) confirmHeads(ctx context.Context) (isConfirmed map[*group]bool,
 			}
 		})
 	}
-	defer d.suspendFetches()()
 	for groups := d.listIncompleteGroups(); len(groups) > 0 && err == nil; {
 		if err = d.writer.WaitForCapacity(ctx); err == nil {
 			err = d.requestMissedRecords(ctx, &groups)
