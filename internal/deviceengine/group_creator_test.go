@@ -16,12 +16,11 @@ func TestGroupsCreatedByRevokedDeviceAreRefreshedLast(t *testing.T) {
 	attemptIndexes := map[deviceengine.GroupID]int{}
 	laptop := h.enrolUser()
 	phone := h.linkDevice(laptop, func(config *deviceengine.Config) {
-		config.Observe = func(observation deviceengine.Observation) {
+		config.Hooks.HandleRefreshStart = func(group deviceengine.GroupID) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			_, isRepeated := attemptIndexes[observation.Group]
-			if observation.Kind == deviceengine.ObservedCommitAttempt && observation.Refresh && !isRepeated {
-				attemptIndexes[observation.Group] = len(attemptIndexes)
+			if _, isRepeated := attemptIndexes[group]; !isRepeated {
+				attemptIndexes[group] = len(attemptIndexes)
 			}
 		}
 	})
@@ -36,19 +35,19 @@ func TestGroupsCreatedByRevokedDeviceAreRefreshedLast(t *testing.T) {
 		}
 		return phone.SyncGroup(ctx, groups[index])
 	}))
+	// Only the index names a group's creator, and it lags behind the creation.
+	for _, group := range groups {
+		h.waitUntil("the index lists the group", func() bool { return phone.IsGroupIndexed(group) })
+	}
 	h.requireNoError(laptop.Close())
 	h.revokeDevice(phone, laptop)
 
 	mutex.Lock()
 	defer mutex.Unlock()
-	// Refreshes run concurrently, so a few may be overtaken.
-	lateCount := 0
-	for _, group := range groups[:ownCount] {
-		if attemptIndexes[group] > len(groups)/3 {
-			lateCount++
+	for creationIndex, group := range groups {
+		if index, isStarted := attemptIndexes[group]; !isStarted || (index < ownCount) != (creationIndex < ownCount) {
+			t.Fatalf("group %d has refresh index %d (started: %t), expected the phone's %d groups first",
+				creationIndex, index, isStarted, ownCount)
 		}
-	}
-	if len(attemptIndexes) != len(groups) || lateCount > ownCount/4 {
-		t.Errorf("%d of the phone's %d groups were not in the first third of %d", lateCount, ownCount, len(attemptIndexes))
 	}
 }

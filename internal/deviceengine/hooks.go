@@ -13,6 +13,8 @@ type Hooks struct {
 	// DelayInvitedRequest precedes each request for a commit that the service has invited, so that the
 	// simulator can charge a device without an emulated link for a round trip and byteCount bytes.
 	DelayInvitedRequest func(ctx context.Context, byteCount int)
+	// HandleRefreshStart is called for each refresh attempt, in the order of their starts. It must not block.
+	HandleRefreshStart func(GroupID)
 	// MaxTransferBytes replaces maxTransferBytes, which only an account with thousands of groups reaches.
 	MaxTransferBytes int
 }

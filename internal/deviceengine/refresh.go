@@ -52,6 +52,9 @@ func (r *refresher) handleEventLocked(event refresh.Event) {
 	for _, action := range r.scheduler.HandleEvent(event, time.Now()) {
 		switch action := action.(type) {
 		case refresh.StartAttempt:
+			if handleStart := d.config.Hooks.HandleRefreshStart; handleStart != nil {
+				handleStart(action.ID)
+			}
 			r.startAttempt(action)
 			d.scheduleTask(&r.catchUpTask, d.catchUpAfterRefresh)
 		case refresh.SetTimer:
