@@ -50,3 +50,27 @@ It had 6,732 failed calls, lockouts of up to 75.8 s and revocations of up to 87.
 
 The report of the large run said that latency was normal 0 s after the fault, because it took the collapsed seconds after the fault as its baseline.
 The baseline is now the time before the first fault.
+
+## The new delivery path on separate machines
+Single runs of `zone-loss.toml` on the same sizes of machine, each with another seed and other hosts.
+
+| Commit | Cap, Mbit/s | Failed calls | Slowest revocation | Normal after the zone's return | What the samples showed |
+|---|---|---|---|---|---|
+| 67697b4 | 450 | 28,380 | 4.0 s | Never | Node after node judged itself slow and moved its clients. Each move cost 150 membership queries, 45,000 a second in all |
+| a5d1b3b | 450 | 74,073 | 4.3 s | Never | Both were fixed, but with delegation the bytes to devices rose from 166 to 222 MB/s, which left no spare bandwidth. Its 56 violations of P7 came from the derived population, which gave an offline owner too few groups |
+| e4bad01 | 479 | 40,594 | 4.2 s | Never | The samples were lost |
+| bbb71d0 | 450 | 0 | 2.6 s | 18 s | Fast siblings no longer delegated, and held commits waited for an idle link. Two nodes stayed full, and some deliveries took 150 s |
+
+Isolating the classes protected revocations from the first run on. Ordinary traffic recovered only once fewer bytes were offered.
+
+## One connection for each device
+Single runs of `peak.toml` cut to 60,000 users, 12,000 messages a second and 130 s, on 3 data nodes.
+
+| Commit | Gateways | Failed calls | What happened |
+|---|---|---|---|
+| 1e25127 | 6 | 777,484 | Collapsed before any fault. Traces showed sends waiting seconds for shard windows, which had shrunk on delay that they did not cause. Not checked |
+| e4bad01 | 9 | 178,289 | Normal until the first revocation, and then overloaded to the end at 809 MB/s. Sessions made 12 million authentication attempts on dead connections |
+| cc9c25e | 12 | 857 | Kept up until the zone was cut off. Deliveries then fell to a sixth, with gateways at their connection limit and 46,000 to 120,000 membership queries a second |
+
+In the last run the bytes to devices rose from 391 to 1,100 MB/s with the revocations, and were still 760 MB/s in the following pause. Held commits, or trees
+that collected Updates had blanked, could explain that. We have not established which.

@@ -85,3 +85,23 @@ The gain is not known. One run on a machine with a load average of up to 270 too
 A sibling's live heap peaks at 20 to 32 MB, with the write queue as its largest part, and up to 13 MB of stacks belonged to about 1,200 goroutines. The queue now
 holds 4 MB instead of 16, and the commits that others made are requested in batches after the refresh, with no goroutine for each group. Together, in two different runs of `siblings.toml`,
 peak RSS went from 119-176 MB to 113-129. In `headline.toml` it is 130-150 MB. Each figure includes 51 MB of the simulator's executable. The two changes were not measured apart.
+
+## The present policy on separate machines
+
+Three pairs of `headline.toml`, 169307f against e6bded6, each pair on its own 16 machines with seeds 820 to 822 and set-up through the API.
+The second pair ran the new code first. The newer simulator's siblings use the durable inbox. Hosts stole up to 1.8 cores of a node.
+
+| | 169307f | e6bded6 |
+|---|---|---|
+| 3,000 groups, median | 1.12; 1.28; 1.01 s | 1.17; 1.16; 1.42 s |
+| 3,000 groups, maximum | 1.34; 1.48; 1.35 s | 1.35; 1.67; 1.59 s |
+| 150 groups, maximum | 319; 272; 425 ms | 271; 321; 565 ms |
+| Probe's acknowledgement p99 during revocations | 46; 46; 66 ms | 34; 39; 84 ms |
+| Server cores | 4.6; 4.3; 4.8 | 4.5; 5.1; 5.7 |
+
+So revocation is no faster, and nothing was delegated. In two of the new runs a node judged itself slow during set-up and moved its work away.
+In the one that we examined, it began the measured phase with 9 sessions.
+
+The policy also lost most of the phone's gain: `phones.toml` took 9.2 s with 1,481 delegations, against 3.3 s and 2,019 with the first policy (one run each, other seeds).
+It finished 973 groups in 7.7 s and the other 2,027 in 1.5 s. A rate of 140 a second fits a delegation window at its minimum of 64; we did not trace it.
+`recall.toml` took 13.1 s, against 28.6 s before 3bc8dce on worse hosts.
