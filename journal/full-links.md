@@ -60,6 +60,7 @@ Single runs of `zone-loss.toml` on the same sizes of machine, each with another 
 | a5d1b3b | 450 | 74,073 | 4.3 s | Never | Both were fixed, but with delegation the bytes to devices rose from 166 to 222 MB/s, which left no spare bandwidth. Its 56 violations of P7 came from the derived population, which gave an offline owner too few groups |
 | e4bad01 | 479 | 40,594 | 4.2 s | Never | The samples were lost |
 | bbb71d0 | 450 | 0 | 2.6 s | 18 s | Fast siblings no longer delegated, and held commits waited for an idle link. Two nodes stayed full, and some deliveries took 150 s |
+| 7b3a1fb | 450 | 370 | 4.7 s | 36 s | Not analysed. This commit also moves clients off a lagging node, which therefore shows no gain here |
 
 Isolating the classes protected revocations from the first run on. Ordinary traffic recovered only once fewer bytes were offered.
 
