@@ -4,6 +4,7 @@ package limitstest
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"korvel.example/korvel/device/transport"
@@ -26,14 +27,16 @@ func (l *limitTest) createBusyGroup(subscriber *transport.Session, messageCount 
 	return group
 }
 
-// checkRecentPush checks that a new subscriber at cursor is pushed the next record.
+// checkRecentPush checks that a new subscriber at cursor is pushed the next record of group first. A session is
+// also pushed the new records of its user's other groups, which may arrive earlier.
 func (l *limitTest) checkRecentPush(group deviceengine.GroupID, cursor uint64) {
 	l.Helper()
 	s := l.dialSessions(1)[0]
 	s.writeRepeated(buildSubscription(group, cursor), 1)
+	isOtherGroup := func(update *korvelv1.GroupUpdate) bool { return deviceengine.GroupID(update.GroupId) != group }
 	var updates []*korvelv1.GroupUpdate
 	for len(updates) == 0 {
-		updates = requireValue(s.readFrame()).GroupUpdates
+		updates = slices.DeleteFunc(requireValue(s.readFrame()).GroupUpdates, isOtherGroup)
 	}
 	if records := updates[0].Records; len(records) == 0 || records[0].Sequence != cursor+1 {
 		l.Errorf("the push after sequence %d has head %d and %d records, expected the next record", cursor, updates[0].HeadSequence, len(records))
