@@ -238,6 +238,7 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 			change.event.UrgentGroups = append(change.event.UrgentGroups, GroupID(id))
 		}
 	}
+	change.event.ContendedMemberCount = update.ContendedMemberCount
 	d.refresher.reportAccount(change.event, change.changedGroups)
 	a.mutex.Unlock()
 	a.changed.broadcast()

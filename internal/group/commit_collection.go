@@ -16,13 +16,13 @@ func (q *commitQueue) startCollection(next *waiter, now time.Time) {
 			candidates = append(candidates, w)
 		}
 	}
-	if len(candidates) <= q.serialCount+q.memberCount/q.membersPerSerial {
+	if max(len(candidates), next.StaleLeafCount) <= q.serialCount+q.memberCount/q.membersPerSerial {
 		return
 	}
 	for _, w := range candidates {
 		w.requestProposal()
 	}
-	q.collectionEnd = now.Add(computeReservationTerm(q.memberCount, 0))
+	q.collectionEnd, q.expectedCount = now.Add(computeReservationTerm(q.memberCount, 0)), next.StaleLeafCount
 	q.version++
 	if q.findFirst(func(w *waiter) bool { return w.Proposal != nil }) != nil {
 		q.limitCollection(now)
@@ -57,10 +57,24 @@ func (q *commitQueue) limitCollection(now time.Time) {
 			missedCount = max(missedCount, w.collectionCount-1)
 		}
 	}
-	if end := now.Add(baseCollectionTime << min(missedCount, maxCollectionDoublings)); end.Before(q.collectionEnd) {
+	duration := max(baseCollectionTime<<min(missedCount, maxCollectionDoublings),
+		min(collectionTimePerLeaf*time.Duration(q.expectedCount), maxCollectionTime))
+	if end := now.Add(duration); end.Before(q.collectionEnd) {
 		q.collectionEnd = end
 		q.version++
 	}
+}
+
+func (q *commitQueue) lacksProposals() bool {
+	proposalCount := 0
+	for _, w := range q.waiters {
+		if w.owesProposal {
+			return true
+		} else if w.Proposal != nil {
+			proposalCount++
+		}
+	}
+	return proposalCount < q.expectedCount
 }
 
 // finishCollection returns the first waiter with a proposal, or else fallback.

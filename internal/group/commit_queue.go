@@ -18,6 +18,8 @@ type commitQueue struct {
 	held HeldProposals
 	// collectionEnd is not zero while the queue waits for proposals.
 	collectionEnd time.Time
+	// expectedCount is the number of proposals for which a collection waits, even if their users are not queued.
+	expectedCount int
 }
 
 // waiter is a user's position. Its Arrival is the latest, but keeps a Proposal until the epoch ends.
@@ -143,7 +145,7 @@ func (q *commitQueue) advance(now time.Time) {
 		q.startCollection(next, now)
 	}
 	if q.isCollecting() {
-		if now.Before(q.collectionEnd) && q.findFirst(func(w *waiter) bool { return w.owesProposal }) != nil {
+		if now.Before(q.collectionEnd) && q.lacksProposals() {
 			return
 		}
 		next = q.finishCollection(next)

@@ -34,6 +34,8 @@ type Arrival struct {
 	// Delegates means that a member who does not wait should commit Proposal.
 	Delegates bool
 	IsResync  bool
+	// StaleLeafCount is the group's. It is set for a delegation, which waits for the other stale leaves' proposals.
+	StaleLeafCount int
 }
 
 // Turn tells a waiting request what to do. The zero value means that it should retry by itself.
@@ -138,6 +140,9 @@ func (s *CommitScheduler) RemoveOrdinaryWaiter(user string) {
 // EndEpoch forgets the epoch's proposals, the refreshes that changes make unnecessary, and the ordinary
 // updates of proposers.
 func (s *CommitScheduler) EndEpoch(changes []*grouppb.MemberChange, proposers []string) {
+	for _, w := range s.queues[ClassRefresh].waiters {
+		w.StaleLeafCount -= len(changes)
+	}
 	s.queues[ClassRefresh].endEpoch(func(w *waiter) bool {
 		return slices.ContainsFunc(changes, func(change *grouppb.MemberChange) bool {
 			return change.User == w.User && (change.State != korvelv1.Membership_MEMBER || change.RevocationCount >= w.RevocationCount)

@@ -28,7 +28,8 @@ func (c deviceCall) appendRecord(command *accountpb.Command) (*korvelv1.Response
 
 func (c deviceCall) readReceipt(result *account.Result) (*korvelv1.Response, error) {
 	response, err := readThrough(c.replica.View, func(reader shard.Reader) (*korvelv1.Response, error) {
-		response := newUpdateResponse(account.BuildReceipt(reader, c.caller.User, result.Sequence, time.Now().UnixMilli()))
+		receipt := account.BuildReceipt(reader, c.caller.User, result.Sequence, time.Now().UnixMilli())
+		response := c.buildUpdateResponse(receipt, account.GetAccount(reader, c.caller.User))
 		response.Generations = result.Generations
 		return response, nil
 	})

@@ -88,23 +88,27 @@ func (p *publisher) publishChanges(ctx context.Context) {
 }
 
 func (p *publisher) publishChange(change mergedChange) error {
+	update, err := p.buildUpdate(change.Change)
+	if err != nil {
+		return err
+	}
+	update.UrgentGroupIds = change.urgentGroupIDs
+	update.ContendedMemberCount = p.estimateContendedSize(change.Account)
+	p.config.PublishUpdate(p.replica.ShardID(), change.User, update)
+	return nil
+}
+
+func (p *publisher) buildUpdate(change account.Change) (*korvelv1.AccountUpdate, error) {
 	if update := change.BuildUpdate(time.Now().UnixMilli()); update != nil && len(update.Memberships) <= maxMergedMemberships {
-		update.UrgentGroupIds = change.urgentGroupIDs
-		p.config.PublishUpdate(p.replica.ShardID(), change.User, update)
-		return nil
+		return update, nil
 	}
 	cursors := &korvelv1.SyncAccountRequest{AfterSequence: change.PreviousSequence, AfterMembershipVersion: change.PreviousMembershipVersion}
 	update, err := readThrough(p.replica.View, func(reader shard.Reader) (*korvelv1.AccountUpdate, error) {
 		return account.BuildUpdate(reader, change.User, cursors, maxPushBytes, time.Now().UnixMilli()), nil
 	})
-	if err != nil {
-		return err
-	}
 	// Only the last record can exceed the limit. Devices fetch it.
-	if last := len(update.Records) - 1; last >= 0 && len(update.Records[last].Body) > maxPushBytes {
+	if last := len(update.GetRecords()) - 1; last >= 0 && len(update.Records[last].Body) > maxPushBytes {
 		update.Records, update.HasMore = update.Records[:last], true
 	}
-	update.UrgentGroupIds = change.urgentGroupIDs
-	p.config.PublishUpdate(p.replica.ShardID(), change.User, update)
-	return nil
+	return update, err
 }

@@ -121,14 +121,17 @@ func (c deviceCall) viewLargeRows(read func(shard.Reader) error) error {
 
 func (c deviceCall) readUpdate(cursors *korvelv1.SyncAccountRequest) (*korvelv1.Response, error) {
 	return readThrough(c.viewLargeRows, func(reader shard.Reader) (*korvelv1.Response, error) {
-		if _, err := account.AuthorizeCaller(reader, c.caller); err != nil {
+		state, err := account.AuthorizeCaller(reader, c.caller)
+		if err != nil {
 			return nil, err
 		}
-		return newUpdateResponse(account.BuildUpdate(reader, c.caller.User, cursors, maxSyncBytes, time.Now().UnixMilli())), nil
+		update := account.BuildUpdate(reader, c.caller.User, cursors, maxSyncBytes, time.Now().UnixMilli())
+		return c.buildUpdateResponse(update, state), nil
 	})
 }
 
-func newUpdateResponse(update *korvelv1.AccountUpdate) *korvelv1.Response {
+func (s *service) buildUpdateResponse(update *korvelv1.AccountUpdate, state *accountpb.Account) *korvelv1.Response {
+	update.ContendedMemberCount = s.estimateContendedSize(state)
 	return &korvelv1.Response{Body: &korvelv1.Response_Account{Account: update}}
 }
 

@@ -102,6 +102,7 @@ type service struct {
 	readSlots chan struct{}
 
 	authentications authenticationBuffer
+	contention      contentionEstimator
 
 	mutex  sync.Mutex
 	leader *leader
@@ -143,6 +144,7 @@ func (s *service) ObserveApplied(results []any) {
 		for _, change := range result.(*account.Result).Changes {
 			if change.HasRevocation {
 				leader.leases.changed.notify()
+				s.contention.recordRevocation(account.GetOrganization(change.Account), time.Now())
 			}
 			if change.IsVisible {
 				leader.publisher.enqueueChange(change)

@@ -67,6 +67,8 @@ type AccountChanged struct {
 	Groups      []Group
 	// UrgentGroups are those in which another member waits.
 	UrgentGroups []GroupID
+	// ContendedMemberCount, unless it is zero, is the size from which groups probably have other stale leaves.
+	ContendedMemberCount uint32
 	// CoreCount is the number of requests that the device can compute at once.
 	CoreCount int
 }

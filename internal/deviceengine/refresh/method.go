@@ -28,7 +28,7 @@ func (s *Scheduler) planAttempt(l *leaf) StartAttempt {
 		attempt.Method = MethodResync
 	case l.State == StateInvited:
 		attempt.Method = MethodJoin
-	case l.allowsDelegation() && (l.conflict != nil || s.Config.AlwaysDelegate),
+	case l.allowsDelegation() && (l.conflict != nil || s.isContended(l) || s.Config.AlwaysDelegate),
 		maxCiphertexts > 0 && s.isDownloadSlower(l, maxCiphertexts):
 		attempt.Method = MethodDelegate
 	default:
@@ -36,6 +36,12 @@ func (s *Scheduler) planAttempt(l *leaf) StartAttempt {
 		s.planReplay(l, &attempt)
 	}
 	return attempt
+}
+
+// isContended reports whether other users probably refresh the group too. Only one of their commits could
+// win an epoch, whereas one commit carries all their proposals. See journal/recall.md.
+func (s *Scheduler) isContended(l *leaf) bool {
+	return s.contendedMemberCount > 0 && l.MemberCount >= s.contendedMemberCount
 }
 
 // allowsDelegation reports whether the device can sign a proposal for the epoch of the last conflict.

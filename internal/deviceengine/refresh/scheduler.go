@@ -1,6 +1,7 @@
 package refresh
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -37,6 +38,8 @@ type Scheduler struct {
 	isResumed                 bool
 	awaitsCredential          bool
 	reportCount               int
+	// contendedMemberCount is the latest that the service has named for revocationCount, or zero.
+	contendedMemberCount uint32
 
 	// leaves holds the stale leaves. queue lists those that this device will start, unless isQueueOutdated.
 	leaves          map[GroupID]*leaf
@@ -169,12 +172,13 @@ func (s *Scheduler) updateLeaf(group Group) {
 
 func (e AccountChanged) applyTo(s *Scheduler) {
 	if e.RevocationCount > s.revocationCount {
-		s.revocationCount, s.progressTime = e.RevocationCount, s.now
+		s.revocationCount, s.progressTime, s.contendedMemberCount = e.RevocationCount, s.now, 0
 		s.costs.groupCount, s.costs.classes = 0, [sizeClassCount]sizeClass{}
 		if len(s.running) == 0 {
 			s.costs = costModel{roundTrip: s.costs.roundTrip}
 		}
 	}
+	s.contendedMemberCount = cmp.Or(e.ContendedMemberCount, s.contendedMemberCount)
 	s.raiseOwnCount(e.OwnCount)
 	if e.Share.HelperCount > 0 && !s.Config.DisableSharing {
 		s.share, s.isQueueOutdated = e.Share, true

@@ -181,6 +181,7 @@ func (d *fakeDevice) runCommand(c command) {
 	case "revoke":
 		d.revocationCount++
 		event := AccountChanged{Share: Share{d.revocationCount, getArgument(c, "index", 0), getArgument(c, "helpers", 0)}}
+		event.ContendedMemberCount = uint32(getArgument(c, "contended-members", 0))
 		if !c.HasArg("helpers") {
 			event.OwnCount = d.revocationCount
 		}

@@ -24,7 +24,7 @@ type handshakeCall struct {
 	readLockCount   uint64
 	epoch           uint64
 	memberCount     int
-	hasStaleLeaves  bool
+	staleLeafCount  int
 	isSenderStale   bool
 	member          *grouppb.Member
 	removals        []*grouppb.Removal
@@ -47,22 +47,24 @@ func (c *handshakeCall) readRows() error {
 	if c.readLockCount == c.coordinator.lockCount {
 		return nil
 	}
-	err := c.readSnapshot(func(view *group.View) error {
-		row := view.GetGroup(c.id)
-		c.epoch, c.memberCount, c.hasStaleLeaves = row.GetEpoch(), int(row.GetMemberCount()), row.GetStaleLeafCount() > 0
-		c.lastRemovalSequence, c.lastRejoinSequence = row.GetLastRemovalSequence(), row.GetLastRejoinSequence()
-		c.isSenderStale = view.HasStaleLeaf(c.id, row, c.caller.User)
-		if c.member = view.GetMember(c.id, c.caller.User); c.epoch == c.handshake.Epoch {
-			c.removals = view.ListRemovals(c.id, row)
-		} else if c.handshake.IsCommit() {
-			c.appliedSequence = view.FindAttempt(c.id, c.handshake.Epoch+1, c.handshake.AttemptHash)
-		}
-		return nil
-	})
+	err := c.readSnapshot(c.copyRows)
 	if err == nil {
 		c.readLockCount = c.coordinator.lockCount
 	}
 	return err
+}
+
+func (c *handshakeCall) copyRows(view *group.View) error {
+	row := view.GetGroup(c.id)
+	c.epoch, c.memberCount, c.staleLeafCount = row.GetEpoch(), int(row.GetMemberCount()), int(row.GetStaleLeafCount())
+	c.lastRemovalSequence, c.lastRejoinSequence = row.GetLastRemovalSequence(), row.GetLastRejoinSequence()
+	c.isSenderStale = view.HasStaleLeaf(c.id, row, c.caller.User)
+	if c.member = view.GetMember(c.id, c.caller.User); c.epoch == c.handshake.Epoch {
+		c.removals = view.ListRemovals(c.id, row)
+	} else if c.handshake.IsCommit() {
+		c.appliedSequence = view.FindAttempt(c.id, c.handshake.Epoch+1, c.handshake.AttemptHash)
+	}
+	return nil
 }
 
 // readGroup returns group.ErrConflict if the handshake can no longer be applied.
@@ -70,7 +72,12 @@ func (c *handshakeCall) readGroup() error {
 	if err := c.readRows(); err != nil {
 		return err
 	}
-	switch c.coordinator.observeEpoch(c.epoch); {
+	c.coordinator.observeEpoch(c.epoch)
+	return c.checkRows()
+}
+
+func (c *handshakeCall) checkRows() error {
+	switch {
 	case c.member != nil && c.handshake.Epoch < c.epoch:
 		return group.ErrConflict
 	case c.member == nil || c.member.State == korvelv1.Membership_REMOVED:
@@ -248,6 +255,7 @@ func (c *handshakeCall) appendCommit() error {
 	}
 	if err == nil {
 		c.coordinator.epoch++
+		c.coordinator.lastChanges, c.coordinator.lastSequence = c.admission.Command.Changes, c.appliedSequence
 		c.coordinator.scheduler.EndEpoch(c.admission.Command.Changes, c.admission.Proposers)
 		c.queueTreeFill()
 	}
@@ -291,15 +299,22 @@ func (c *call) submitUpdate(request *korvelv1.ProposeUpdateRequest) (*korvelv1.C
 	defer unlock()
 	h := &handshakeCall{call: c, coordinator: coordinator, handshake: handshake, afterSequence: request.AfterSequence}
 	h.canPropose, h.delegates = true, request.Delegate
-	if err = h.readGroup(); err == nil {
-		err = coordinator.runUnlocked(func() error {
-			return h.validateInEpoch(func(epoch *group.Epoch) (err error) {
-				h.proposal, err = group.AdmitUpdate(epoch, handshake)
-				return err
-			})
-		})
-	}
+	err = coordinator.runUnlocked(h.admitUpdate)
+	coordinator.observeEpoch(max(h.epoch, coordinator.epoch))
 	return h.answerConflict(err)
+}
+
+// admitUpdate needs no lock, for which the hundreds of proposals of a recall would queue.
+func (c *handshakeCall) admitUpdate() error {
+	if err := c.readSnapshot(c.copyRows); err != nil {
+		return err
+	} else if err := c.checkRows(); err != nil {
+		return err
+	}
+	return c.validateInEpoch(func(epoch *group.Epoch) (err error) {
+		c.proposal, err = group.AdmitUpdate(epoch, c.handshake)
+		return err
+	})
 }
 
 func (c *call) createGroup(request *korvelv1.CreateGroupRequest) (*korvelv1.CommitResponse, error) {

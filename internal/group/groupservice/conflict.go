@@ -2,9 +2,11 @@ package groupservice
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"korvel.example/korvel/internal/group"
+	"korvel.example/korvel/internal/group/grouppb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -30,15 +32,26 @@ func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, err
 		turn = c.awaitOrdinaryTurn()
 	}
 	if c.delegates {
-		if err := c.catchUp(); err != nil {
-			return nil, err
-		}
-		if c.member.State == korvelv1.Membership_MEMBER && c.member.RevocationCount >= c.handshake.GetClaimedCount() {
-			return &korvelv1.CommitResponse{Sequence: c.member.Sequence}, nil
+		if sequence, err := c.findDelegatedRefresh(); sequence != 0 || err != nil {
+			return &korvelv1.CommitResponse{Sequence: sequence}, err
 		}
 	}
 	conflict, err := c.buildConflict(turn)
 	return &korvelv1.CommitResponse{Conflict: conflict}, err
+}
+
+// findDelegatedRefresh returns the sequence of a commit that has refreshed the sender's leaf, or zero.
+func (c *handshakeCall) findDelegatedRefresh() (sequence uint64, err error) {
+	claimedCount := c.handshake.GetClaimedCount()
+	if slices.ContainsFunc(c.coordinator.lastChanges, func(change *grouppb.MemberChange) bool {
+		return change.User == c.caller.User && change.State == korvelv1.Membership_MEMBER && change.RevocationCount >= claimedCount
+	}) {
+		return c.coordinator.lastSequence, nil
+	}
+	if err := c.catchUp(); err != nil || c.member.State != korvelv1.Membership_MEMBER || c.member.RevocationCount < claimedCount {
+		return 0, err
+	}
+	return c.member.Sequence, nil
 }
 
 // catchUp reads the group again if its epoch has ended while the lock was released.
@@ -60,6 +73,9 @@ func (c *handshakeCall) buildArrival() group.Arrival {
 	if c.isRefresh() {
 		arrival.Class, arrival.RevocationCount, arrival.Delegates = group.ClassRefresh, c.handshake.GetClaimedCount(), c.delegates
 		arrival.IsResync, arrival.CanPropose = c.handshake.IsExternal(), !c.handshake.IsExternal()
+	}
+	if arrival.Delegates {
+		arrival.StaleLeafCount = c.staleLeafCount
 	}
 	return arrival
 }

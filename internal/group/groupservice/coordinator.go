@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/group"
+	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/shard"
 )
 
@@ -27,6 +28,9 @@ type coordinator struct {
 	sealWait    group.SealWait
 	// epoch is the one that scheduler refers to.
 	epoch uint64
+	// lastChanges are those of the commit at lastSequence, which is the latest that this coordinator has appended.
+	lastChanges  []*grouppb.MemberChange
+	lastSequence uint64
 	// changed, if not nil, is closed once getVersion differs from version.
 	changed chan struct{}
 	version uint64

@@ -240,3 +240,31 @@ func TestSiblingWithAnExpiredBacklogGetsNoSigningContext(t *testing.T) {
 		}
 	})
 }
+
+func TestDelegationsOfARecallShareOneCommit(t *testing.T) {
+	const ownerCount, arrivalInterval = 6, 150 * time.Millisecond
+	for _, absentCount := range []int{0, 2} {
+		runWithGroup(t, 1+ownerCount+absentCount, func(f *fixture) {
+			committer := f.members[0]
+			f.gateway.connectMembers(committer)
+			for _, member := range f.members[1:] {
+				f.sealMember(member, 1)
+			}
+			var replies []<-chan *korvelv1.Response
+			for _, owner := range f.members[1 : 1+ownerCount] {
+				time.Sleep(arrivalInterval)
+				_, responses := f.startDelegation(owner)
+				replies = append(replies, responses)
+			}
+			if absentCount > 0 { // The collection times out.
+				time.Sleep(3 * arrivalInterval)
+			}
+			commit := f.buildInvitedCommit(f.requireInvitation(committer))
+			sequence := f.requireSuccess(committer, commit).GetCommit().Sequence
+			for _, responses := range replies {
+				f.requireSequence(<-responses, sequence)
+			}
+			f.requireAgreement()
+		})
+	}
+}

@@ -171,7 +171,7 @@ func (c *call) evictStaleLeaf(user string) error {
 // yieldToRefreshes holds back a commit that leaves the stale leaves as they are, while a sibling is working
 // on one of them. The refresh then wins its epoch at the first attempt.
 func (c *handshakeCall) yieldToRefreshes() error {
-	if !c.hasStaleLeaves || c.handshake.MayReplaceLeaves() {
+	if c.staleLeafCount == 0 || c.handshake.MayReplaceLeaves() {
 		return nil
 	}
 	state, err := c.waitForRefreshes(c.coordinator, maxWaitTime/2, false)

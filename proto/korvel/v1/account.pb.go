@@ -926,8 +926,11 @@ type AccountUpdate struct {
 	HasLastResort bool `protobuf:"varint,14,opt,name=has_last_resort,json=hasLastResort,proto3" json:"has_last_resort,omitempty"`
 	// In a push: sealed groups in which a member is waiting. Refresh these first.
 	UrgentGroupIds [][]byte `protobuf:"bytes,20,rep,name=urgent_group_ids,json=urgentGroupIds,proto3" json:"urgent_group_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Nonzero while many users of the organization refresh. Their commits would conflict in groups with
+	// at least this many members, so delegate those.
+	ContendedMemberCount uint32 `protobuf:"varint,22,opt,name=contended_member_count,json=contendedMemberCount,proto3" json:"contended_member_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AccountUpdate) Reset() {
@@ -1042,6 +1045,13 @@ func (x *AccountUpdate) GetUrgentGroupIds() [][]byte {
 		return x.UrgentGroupIds
 	}
 	return nil
+}
+
+func (x *AccountUpdate) GetContendedMemberCount() uint32 {
+	if x != nil {
+		return x.ContendedMemberCount
+	}
+	return 0
 }
 
 type SyncAccountRequest struct {
@@ -2287,7 +2297,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x0fdelegated_count\x18\f \x01(\rR\x0edelegatedCount\x121\n" +
 	"\x14reopened_incarnation\x18\x14 \x01(\x04R\x13reopenedIncarnation\x12;\n" +
 	"\x17membership_change_count\x18\x15 \x01(\rH\x00R\x15membershipChangeCount\x88\x01\x01B\x1a\n" +
-	"\x18_membership_change_count\"\xae\x04\n" +
+	"\x18_membership_change_count\"\xe4\x04\n" +
 	"\rAccountUpdate\x12#\n" +
 	"\rhead_sequence\x18\x01 \x01(\x04R\fheadSequence\x122\n" +
 	"\arecords\x18\x02 \x03(\v2\x18.korvel.v1.AccountRecordR\arecords\x128\n" +
@@ -2301,7 +2311,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\bhas_more\x18\f \x01(\bR\ahasMore\x12*\n" +
 	"\x11key_package_count\x18\r \x01(\rR\x0fkeyPackageCount\x12&\n" +
 	"\x0fhas_last_resort\x18\x0e \x01(\bR\rhasLastResort\x12(\n" +
-	"\x10urgent_group_ids\x18\x14 \x03(\fR\x0eurgentGroupIds\"u\n" +
+	"\x10urgent_group_ids\x18\x14 \x03(\fR\x0eurgentGroupIds\x124\n" +
+	"\x16contended_member_count\x18\x16 \x01(\rR\x14contendedMemberCount\"u\n" +
 	"\x12SyncAccountRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x128\n" +
 	"\x18after_membership_version\x18\x02 \x01(\x04R\x16afterMembershipVersion\"O\n" +

@@ -217,6 +217,7 @@ func (m *AccountUpdate) CloneVT() *AccountUpdate {
 	r.HasMore = m.HasMore
 	r.KeyPackageCount = m.KeyPackageCount
 	r.HasLastResort = m.HasLastResort
+	r.ContendedMemberCount = m.ContendedMemberCount
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*AccountRecord, len(rhs))
 		for k, v := range rhs {
@@ -1243,6 +1244,13 @@ func (m *AccountUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContendedMemberCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContendedMemberCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.UrgentGroupIds) > 0 {
 		for iNdEx := len(m.UrgentGroupIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -2661,6 +2669,9 @@ func (m *AccountUpdate) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ContendedMemberCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ContendedMemberCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4745,6 +4756,25 @@ func (m *AccountUpdate) UnmarshalVT(dAtA []byte) error {
 			m.UrgentGroupIds = append(m.UrgentGroupIds, make([]byte, postIndex-iNdEx))
 			copy(m.UrgentGroupIds[len(m.UrgentGroupIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContendedMemberCount", wireType)
+			}
+			m.ContendedMemberCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContendedMemberCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
