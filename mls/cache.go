@@ -5,15 +5,12 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"weak"
 
-	"korvel.example/korvel/mls/wire"
-
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"korvel.example/korvel/mls/ciphersuite"
+	"korvel.example/korvel/mls/wire"
 )
 
 // Cache shares results that depend only on public data between the groups of one
@@ -130,16 +127,20 @@ func newCacheKey(fields ...[]byte) (key cacheKey) {
 	return key
 }
 
-const (
-	memoShardCount = 32
-	// One in promotionInterval hits marks its entry as recent. That needs the shard's write lock, at
-	// which all receivers of a message arrive together.
-	promotionInterval = 8
-)
+const minMemoSegmentSize = 32
 
-// memoTable is a sharded LRU table of successful results. Concurrent callers with
-// the same key wait for one computation.
-type memoTable[V any] [memoShardCount]*lru.Cache[cacheKey, *memoEntry[V]]
+// memoTable holds recently used successful results. Concurrent callers with the same
+// key wait for one computation. A hit takes no lock, because all receivers of a
+// message look it up together; see journal/load-generator.md.
+type memoTable[V any] struct {
+	segmentSize    uint64
+	insertionCount atomic.Uint64
+	segments       atomic.Pointer[memoSegments]
+}
+
+// memoSegments maps a cacheKey to its *memoEntry. Entries are added to newer, which
+// replaces older after each segmentSize of them.
+type memoSegments struct{ newer, older *sync.Map }
 
 type memoEntry[V any] struct {
 	computation sync.WaitGroup
@@ -147,42 +148,54 @@ type memoEntry[V any] struct {
 	succeeded   bool
 }
 
-func newMemoTable[V any](maxEntries int) *memoTable[V] {
-	var table memoTable[V]
-	for i := range table {
-		// New fails only for a size below 1.
-		table[i], _ = lru.New[cacheKey, *memoEntry[V]](max(maxEntries/memoShardCount, 1))
-	}
-	return &table
+func newMemoTable[V any](meanEntries int) *memoTable[V] {
+	table := &memoTable[V]{segmentSize: uint64(max(meanEntries*2/3, minMemoSegmentSize))}
+	table.segments.Store(&memoSegments{&sync.Map{}, &sync.Map{}})
+	return table
 }
 
 func (t *memoTable[V]) find(key cacheKey) (value V, found bool) {
-	shard := t[key[0]%memoShardCount]
-	entry, found := shard.Peek(key)
-	if !found {
-		return value, false
+	segments := t.segments.Load()
+	stored, isRecent := segments.newer.Load(key)
+	if !isRecent {
+		if stored, found = segments.older.Load(key); !found {
+			return value, false
+		}
 	}
-	if rand.N(promotionInterval) == 0 {
-		shard.Get(key)
-	}
+	entry := stored.(*memoEntry[V])
 	entry.computation.Wait()
+	if !isRecent && entry.succeeded {
+		t.addIfAbsent(key, entry)
+	}
 	return entry.value, entry.succeeded
 }
 
-func (t *memoTable[V]) remove(key cacheKey) { t[key[0]%memoShardCount].Remove(key) }
+func (t *memoTable[V]) addIfAbsent(key cacheKey, entry *memoEntry[V]) bool {
+	if _, isPresent := t.segments.Load().newer.LoadOrStore(key, entry); isPresent {
+		return false
+	}
+	if t.insertionCount.Add(1)%t.segmentSize == 0 {
+		t.segments.Store(&memoSegments{&sync.Map{}, t.segments.Load().newer})
+	}
+	return true
+}
+
+func (t *memoTable[V]) remove(key cacheKey) {
+	segments := t.segments.Load()
+	segments.older.Delete(key)
+	segments.newer.Delete(key)
+}
 
 // memoize returns the result for key. A failure is not shared, because it may
 // depend on the caller's input or storage rather than on key.
 func (t *memoTable[V]) memoize(key cacheKey, compute func() (V, error)) (_ V, err error) {
-	shard := t[key[0]%memoShardCount]
 	var entry *memoEntry[V]
-	for isTaken := true; isTaken; {
+	for isAdded := false; !isAdded; isAdded = t.addIfAbsent(key, entry) {
 		if value, found := t.find(key); found {
 			return value, nil
 		}
 		entry = &memoEntry[V]{}
 		entry.computation.Add(1)
-		isTaken, _ = shard.ContainsOrAdd(key, entry)
 	}
 	defer func() {
 		if !entry.succeeded {

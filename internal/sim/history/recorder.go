@@ -2,8 +2,10 @@ package history
 
 import (
 	"errors"
+	"hash/maphash"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -13,6 +15,7 @@ import (
 const (
 	chunkQueueLength = 1024
 	entriesPerChunk  = 512
+	recentViewCount  = 1 << 19
 )
 
 // ComputeDigest returns the 64-bit digest by which a history identifies data.
@@ -31,6 +34,9 @@ type Recorder struct {
 	chunks     chan queuedChunk
 	written    chan error
 	partitions [PartitionCount + 1]partitionBuffer
+	// recentViews is a direct-mapped set of the hashes of recorded views.
+	recentViews [recentViewCount]atomic.Uint64
+	viewSeed    maphash.Seed
 }
 
 type queuedChunk struct {
@@ -43,9 +49,6 @@ type partitionBuffer struct {
 	// chunk is nil after Close.
 	chunk      *History
 	entryCount int
-
-	viewMutex sync.RWMutex
-	seenViews map[View]bool
 }
 
 // NewRecorder creates the history file at path.
@@ -54,9 +57,9 @@ func NewRecorder(path string) (*Recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Recorder{chunks: make(chan queuedChunk, chunkQueueLength), written: make(chan error)}
+	r := &Recorder{chunks: make(chan queuedChunk, chunkQueueLength), written: make(chan error), viewSeed: maphash.MakeSeed()}
 	for index := range r.partitions {
-		r.partitions[index].chunk, r.partitions[index].seenViews = &History{}, map[View]bool{}
+		r.partitions[index].chunk = &History{}
 	}
 	go func() {
 		_, err := file.WriteString(fileHeader)
@@ -142,19 +145,15 @@ func (r *Recorder) AppendFile(path string) error {
 	return nil
 }
 
-// RecordView records that device had view, unless another device had the same one. This keeps the
+// RecordView records that device had view, unless another device recently had it. This keeps the
 // history proportional to the number of records, not of deliveries.
 func (r *Recorder) RecordView(device uint32, view View) {
-	p := &r.partitions[findPartition(view.Group)]
-	p.viewMutex.RLock()
-	isKnown := p.seenViews[view]
-	p.viewMutex.RUnlock()
-	if isKnown {
+	hash := maphash.Comparable(r.viewSeed, view)
+	slot := &r.recentViews[hash%recentViewCount]
+	if slot.Load() == hash {
 		return
 	}
-	p.viewMutex.Lock()
-	p.seenViews[view] = true
-	p.viewMutex.Unlock()
+	slot.Store(hash)
 	r.Record(&History{Observations: []*Observation{{
 		Device: device, Group: view.Group, Sequence: view.Sequence, Kind: view.Kind,
 		Digest: view.Digest, Epoch: view.Epoch, Authenticator: view.Authenticator, IsShort: view.IsShort,
