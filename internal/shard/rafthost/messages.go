@@ -40,7 +40,7 @@ func (h *Host) deliverMessage(id shard.ID, message *raftpb.Message) {
 		r.receiveMessage(message)
 	case message.GetType() != raftpb.MsgHeartbeat:
 	case isPresent && !r.needsReadmission():
-		r.ignoredHeartbeatCount++
+		r.ignoreHeartbeat()
 	default:
 		payload := binary.LittleEndian.AppendUint64(nil, message.GetTo())
 		_ = h.config.Transport.Send(ReplicaID(message.GetFrom()).NodeID(), peer.LaneControl, // repeated at each heartbeat

@@ -66,13 +66,15 @@ type replica struct {
 	recentCommandCount float64
 	createdTick        int
 	lastContactTick    int // of the last message from a leader
-	// absentVoters and ignoredHeartbeatCount track an unverified replica.
-	absentVoters          []ReplicaID
-	ignoredHeartbeatCount int
-	isDirty               bool
-	isPolling             bool
-	isRestoring           bool // the state is being replaced; Raft is suspended
-	isStopped             bool
+	// absentVoters are those for which an unverified replica waits.
+	absentVoters []ReplicaID
+	// ignoredTickCount is the number of ticks in which an unverified replica has ignored a heartbeat.
+	ignoredTickCount int
+	lastIgnoredTick  int
+	isDirty          bool
+	isPolling        bool
+	isRestoring      bool // the state is being replaced; Raft is suspended
+	isStopped        bool
 }
 
 func (r *replica) ShardID() shard.ID { return r.id }
@@ -206,7 +208,9 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
 		r.lastContactTick, r.replicatedIndex = r.host.loop.tickCount, max(r.replicatedIndex, message.GetIndex())
-		if isAccepted = message.GetCommit() <= r.log.getLastIndex(); !isAccepted {
+		// Verification has deposed the leader of an earlier term, which Raft's response tells it.
+		isDeposed := message.GetTerm() < r.record.Term
+		if isAccepted = isDeposed || message.GetCommit() <= r.log.getLastIndex(); !isAccepted {
 			r.markStale("the leader has an acknowledgement for an entry that the log lacks")
 		}
 	case raftpb.MsgApp:

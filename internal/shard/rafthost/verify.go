@@ -44,7 +44,15 @@ const (
 
 func (r *replica) needsReadmission() bool {
 	return r.record.Trust == TrustStale && !r.isRestoring ||
-		r.record.Trust == TrustUnverified && r.ignoredHeartbeatCount > readmissionTicks
+		r.record.Trust == TrustUnverified && r.ignoredTickCount > readmissionTicks
+}
+
+// ignoreHeartbeat counts ticks, because a leader also sends a heartbeat for each round of reads.
+func (r *replica) ignoreHeartbeat() {
+	if tickCount := r.host.loop.tickCount; tickCount != r.lastIgnoredTick {
+		r.lastIgnoredTick = tickCount
+		r.ignoredTickCount++
+	}
 }
 
 func (r *replica) markStale(cause string) {
