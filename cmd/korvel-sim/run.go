@@ -69,6 +69,7 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&f.Workers.SiblingCount, "sibling-worker-count", 0, "reserve this many of the first workers for revoked users and their siblings")
 	flags.IntVar(&f.Workers.FirstOrganizationCount, "first-organization-worker-count", 0, "workers for the other users of the first organization (default: by expected load)")
 	flags.BoolVar(&f.Workers.ReservesProbeWorker, "probe-worker", false, "reserve the last worker for the latency probe")
+	flags.DurationVar(&f.MinSetupDuration, "min-setup-duration", 0, "extend a shorter set-up to this duration")
 	flags.DurationVar(&f.StartDelay, "start-delay", 0, "wait this long between announcing and starting the measured phase")
 	flags.StringVar(&f.MeasurementsPath, "measurements", "", "write the measurements to this file before verification, for the summarize command")
 	flags.StringVar(&f.pprofAddress, "pprof-address", "", "serve this worker's /debug/pprof at host:port")
@@ -97,6 +98,8 @@ func (f *runFlags) validateFlags() error {
 		return fmt.Errorf("--first-organization-worker-count is %d, expected 0 to %d", f.Workers.FirstOrganizationCount, f.Workers.CountBackgroundWorkers()-1)
 	case f.workersPerMachine < 1:
 		return fmt.Errorf("--workers-per-machine is %d, expected at least 1", f.workersPerMachine)
+	case f.MinSetupDuration < 0:
+		return fmt.Errorf("--min-setup-duration %v is negative", f.MinSetupDuration)
 	case f.StartDelay < 0:
 		return fmt.Errorf("--start-delay %v is negative", f.StartDelay)
 	case f.SavePopulation != "" && f.LoadPopulation+f.HistoryPath+f.reportPath != "":

@@ -53,6 +53,8 @@ type Options struct {
 	Workers     plan.Workers
 	// StartDelay is added between set-up and the measured phase, whose start is printed before it.
 	StartDelay time.Duration
+	// MinSetupDuration fixes the start of the measured phase, so that faults can be scheduled before set-up.
+	MinSetupDuration time.Duration
 	// MeasurementsPath, if set, receives a history with only the measurements, before verification.
 	MeasurementsPath string
 	// SavePopulation is a directory. If it is set, the run only builds the population and saves it
@@ -208,6 +210,7 @@ func (w *worker) runMeasuredPhase(ctx context.Context) error {
 		defer w.shared.SetSlotCount(previousCount)
 	}
 	runtime.GC()
+	sleepUntil(ctx, w.startedAt.Add(w.MinSetupDuration))
 	lastArrival, err := w.waitForAllWorkers(ctx)
 	if err != nil {
 		return err
