@@ -915,8 +915,10 @@ type GroupEvent struct {
 	IsDeferrable bool `protobuf:"varint,5,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
 	// The continuing members whose leaves records[0] refreshes or replaces.
 	RefreshedUsers []string `protobuf:"bytes,6,rep,name=refreshed_users,json=refreshedUsers,proto3" json:"refreshed_users,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Empty, or the encoded AbridgementPlan of records[0].
+	AbridgementPlan []byte `protobuf:"bytes,7,opt,name=abridgement_plan,json=abridgementPlan,proto3" json:"abridgement_plan,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupEvent) Reset() {
@@ -987,6 +989,13 @@ func (x *GroupEvent) GetIsDeferrable() bool {
 func (x *GroupEvent) GetRefreshedUsers() []string {
 	if x != nil {
 		return x.RefreshedUsers
+	}
+	return nil
+}
+
+func (x *GroupEvent) GetAbridgementPlan() []byte {
+	if x != nil {
+		return x.AbridgementPlan
 	}
 	return nil
 }
@@ -1670,7 +1679,7 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\n" +
 	"REFRESHING\x10\x01\x12\t\n" +
 	"\x05EVICT\x10\x02\x12\x13\n" +
-	"\x0fUPGRADE_PENDING\x10\x03\"\xe8\x01\n" +
+	"\x0fUPGRADE_PENDING\x10\x03\"\x93\x02\n" +
 	"\n" +
 	"GroupEvent\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12+\n" +
@@ -1679,7 +1688,8 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\vadded_users\x18\x04 \x03(\tR\n" +
 	"addedUsers\x12#\n" +
 	"\ris_deferrable\x18\x05 \x01(\bR\fisDeferrable\x12'\n" +
-	"\x0frefreshed_users\x18\x06 \x03(\tR\x0erefreshedUsers\"d\n" +
+	"\x0frefreshed_users\x18\x06 \x03(\tR\x0erefreshedUsers\x12)\n" +
+	"\x10abridgement_plan\x18\a \x01(\fR\x0fabridgementPlan\"d\n" +
 	"\fLeaseRequest\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\x12\x16\n" +

@@ -395,6 +395,11 @@ func (m *GroupEvent) CloneVT() *GroupEvent {
 		copy(tmpContainer, rhs)
 		r.RefreshedUsers = tmpContainer
 	}
+	if rhs := m.AbridgementPlan; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AbridgementPlan = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1500,6 +1505,13 @@ func (m *GroupEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AbridgementPlan) > 0 {
+		i -= len(m.AbridgementPlan)
+		copy(dAtA[i:], m.AbridgementPlan)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AbridgementPlan)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.RefreshedUsers) > 0 {
 		for iNdEx := len(m.RefreshedUsers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RefreshedUsers[iNdEx])
@@ -2555,6 +2567,10 @@ func (m *GroupEvent) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.AbridgementPlan)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4909,6 +4925,40 @@ func (m *GroupEvent) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RefreshedUsers = append(m.RefreshedUsers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbridgementPlan", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbridgementPlan = append(m.AbridgementPlan[:0], dAtA[iNdEx:postIndex]...)
+			if m.AbridgementPlan == nil {
+				m.AbridgementPlan = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

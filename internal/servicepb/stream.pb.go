@@ -318,8 +318,10 @@ type StreamEvent struct {
 	Records [][]byte `protobuf:"bytes,8,rep,name=records,proto3" json:"records,omitempty"`
 	// An encoded korvel.v1.AccountUpdate.
 	AccountUpdate []byte `protobuf:"bytes,9,opt,name=account_update,json=accountUpdate,proto3" json:"account_update,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in GroupEvent.
+	AbridgementPlan []byte `protobuf:"bytes,11,opt,name=abridgement_plan,json=abridgementPlan,proto3" json:"abridgement_plan,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StreamEvent) Reset() {
@@ -422,6 +424,84 @@ func (x *StreamEvent) GetAccountUpdate() []byte {
 	return nil
 }
 
+func (x *StreamEvent) GetAbridgementPlan() []byte {
+	if x != nil {
+		return x.AbridgementPlan
+	}
+	return nil
+}
+
+// AbridgementPlan is what a gateway, which has no tree, needs to abridge a commit.
+type AbridgementPlan struct {
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	Signature               []byte                 `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
+	ConfirmedTranscriptHash []byte                 `protobuf:"bytes,2,opt,name=confirmed_transcript_hash,json=confirmedTranscriptHash,proto3" json:"confirmed_transcript_hash,omitempty"`
+	// The tree node to which each path secret is encrypted, in the commit's order.
+	RecipientNodes []uint32 `protobuf:"varint,3,rep,packed,name=recipient_nodes,json=recipientNodes,proto3" json:"recipient_nodes,omitempty"`
+	// For each leaf among those nodes, the push.Topic of its user's name.
+	LeafUsers     []uint32 `protobuf:"fixed32,4,rep,packed,name=leaf_users,json=leafUsers,proto3" json:"leaf_users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbridgementPlan) Reset() {
+	*x = AbridgementPlan{}
+	mi := &file_internal_servicepb_stream_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbridgementPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbridgementPlan) ProtoMessage() {}
+
+func (x *AbridgementPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_stream_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbridgementPlan.ProtoReflect.Descriptor instead.
+func (*AbridgementPlan) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AbridgementPlan) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *AbridgementPlan) GetConfirmedTranscriptHash() []byte {
+	if x != nil {
+		return x.ConfirmedTranscriptHash
+	}
+	return nil
+}
+
+func (x *AbridgementPlan) GetRecipientNodes() []uint32 {
+	if x != nil {
+		return x.RecipientNodes
+	}
+	return nil
+}
+
+func (x *AbridgementPlan) GetLeafUsers() []uint32 {
+	if x != nil {
+		return x.LeafUsers
+	}
+	return nil
+}
+
 // FollowRequest changes the topics of a stream and then reads heads, linearizably.
 type FollowRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -437,7 +517,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_internal_servicepb_stream_proto_msgTypes[5]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +529,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_stream_proto_msgTypes[5]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +542,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{5}
+	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FollowRequest) GetStreamId() uint64 {
@@ -506,7 +586,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_internal_servicepb_stream_proto_msgTypes[6]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +598,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_stream_proto_msgTypes[6]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +611,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{6}
+	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FollowResponse) GetIsClosed() bool {
@@ -565,7 +645,7 @@ type ReadRecordsRequest struct {
 
 func (x *ReadRecordsRequest) Reset() {
 	*x = ReadRecordsRequest{}
-	mi := &file_internal_servicepb_stream_proto_msgTypes[7]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +657,7 @@ func (x *ReadRecordsRequest) String() string {
 func (*ReadRecordsRequest) ProtoMessage() {}
 
 func (x *ReadRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_stream_proto_msgTypes[7]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +670,7 @@ func (x *ReadRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{7}
+	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadRecordsRequest) GetCursors() []*v1.GroupCursor {
@@ -610,7 +690,7 @@ type ReadRecordsResponse struct {
 
 func (x *ReadRecordsResponse) Reset() {
 	*x = ReadRecordsResponse{}
-	mi := &file_internal_servicepb_stream_proto_msgTypes[8]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +702,7 @@ func (x *ReadRecordsResponse) String() string {
 func (*ReadRecordsResponse) ProtoMessage() {}
 
 func (x *ReadRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_stream_proto_msgTypes[8]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +715,7 @@ func (x *ReadRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ReadRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{8}
+	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadRecordsResponse) GetRuns() []*RecordRun {
@@ -656,7 +736,7 @@ type RecordRun struct {
 
 func (x *RecordRun) Reset() {
 	*x = RecordRun{}
-	mi := &file_internal_servicepb_stream_proto_msgTypes[9]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +748,7 @@ func (x *RecordRun) String() string {
 func (*RecordRun) ProtoMessage() {}
 
 func (x *RecordRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_stream_proto_msgTypes[9]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +761,7 @@ func (x *RecordRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRun.ProtoReflect.Descriptor instead.
 func (*RecordRun) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{9}
+	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordRun) GetRecords() [][]byte {
@@ -700,7 +780,7 @@ type UserList struct {
 
 func (x *UserList) Reset() {
 	*x = UserList{}
-	mi := &file_internal_servicepb_stream_proto_msgTypes[10]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +792,7 @@ func (x *UserList) String() string {
 func (*UserList) ProtoMessage() {}
 
 func (x *UserList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_stream_proto_msgTypes[10]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +805,7 @@ func (x *UserList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserList.ProtoReflect.Descriptor instead.
 func (*UserList) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{10}
+	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UserList) GetUsers() []string {
@@ -745,7 +825,7 @@ type ListGroupsResponse struct {
 
 func (x *ListGroupsResponse) Reset() {
 	*x = ListGroupsResponse{}
-	mi := &file_internal_servicepb_stream_proto_msgTypes[11]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +837,7 @@ func (x *ListGroupsResponse) String() string {
 func (*ListGroupsResponse) ProtoMessage() {}
 
 func (x *ListGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_stream_proto_msgTypes[11]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +850,7 @@ func (x *ListGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ListGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{11}
+	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListGroupsResponse) GetGroupIds() [][]byte {
@@ -790,7 +870,7 @@ type ConnectedDevices struct {
 
 func (x *ConnectedDevices) Reset() {
 	*x = ConnectedDevices{}
-	mi := &file_internal_servicepb_stream_proto_msgTypes[12]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +882,7 @@ func (x *ConnectedDevices) String() string {
 func (*ConnectedDevices) ProtoMessage() {}
 
 func (x *ConnectedDevices) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_stream_proto_msgTypes[12]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +895,7 @@ func (x *ConnectedDevices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectedDevices.ProtoReflect.Descriptor instead.
 func (*ConnectedDevices) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{12}
+	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ConnectedDevices) GetDeviceKeys() [][]byte {
@@ -841,7 +921,7 @@ type MemberPushRequest struct {
 
 func (x *MemberPushRequest) Reset() {
 	*x = MemberPushRequest{}
-	mi := &file_internal_servicepb_stream_proto_msgTypes[13]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +933,7 @@ func (x *MemberPushRequest) String() string {
 func (*MemberPushRequest) ProtoMessage() {}
 
 func (x *MemberPushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_stream_proto_msgTypes[13]
+	mi := &file_internal_servicepb_stream_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +946,7 @@ func (x *MemberPushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberPushRequest.ProtoReflect.Descriptor instead.
 func (*MemberPushRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{13}
+	return file_internal_servicepb_stream_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MemberPushRequest) GetUpdate() *v1.GroupUpdate {
@@ -921,7 +1001,7 @@ const file_internal_servicepb_stream_proto_rawDesc = "" +
 	"\tis_closed\x18\x01 \x01(\bR\bisClosed\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\x06R\x06cursor\x12\x16\n" +
-	"\x06events\x18\x04 \x03(\fR\x06events\"\xe5\x02\n" +
+	"\x06events\x18\x04 \x03(\fR\x06events\"\x90\x03\n" +
 	"\vStreamEvent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12!\n" +
@@ -935,7 +1015,14 @@ const file_internal_servicepb_stream_proto_rawDesc = "" +
 	"\n" +
 	"is_message\x18\a \x01(\bR\tisMessage\x12\x18\n" +
 	"\arecords\x18\b \x03(\fR\arecords\x12%\n" +
-	"\x0eaccount_update\x18\t \x01(\fR\raccountUpdate\"\xb4\x01\n" +
+	"\x0eaccount_update\x18\t \x01(\fR\raccountUpdate\x12)\n" +
+	"\x10abridgement_plan\x18\v \x01(\fR\x0fabridgementPlan\"\xb3\x01\n" +
+	"\x0fAbridgementPlan\x12\x1c\n" +
+	"\tsignature\x18\x01 \x01(\fR\tsignature\x12:\n" +
+	"\x19confirmed_transcript_hash\x18\x02 \x01(\fR\x17confirmedTranscriptHash\x12'\n" +
+	"\x0frecipient_nodes\x18\x03 \x03(\rR\x0erecipientNodes\x12\x1d\n" +
+	"\n" +
+	"leaf_users\x18\x04 \x03(\aR\tleafUsers\"\xb4\x01\n" +
 	"\rFollowRequest\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12+\n" +
@@ -976,31 +1063,32 @@ func file_internal_servicepb_stream_proto_rawDescGZIP() []byte {
 	return file_internal_servicepb_stream_proto_rawDescData
 }
 
-var file_internal_servicepb_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_servicepb_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_servicepb_stream_proto_goTypes = []any{
 	(*OpenStreamRequest)(nil),   // 0: korvel.service.OpenStreamRequest
 	(*OpenStreamResponse)(nil),  // 1: korvel.service.OpenStreamResponse
 	(*ReadStreamRequest)(nil),   // 2: korvel.service.ReadStreamRequest
 	(*ReadStreamResponse)(nil),  // 3: korvel.service.ReadStreamResponse
 	(*StreamEvent)(nil),         // 4: korvel.service.StreamEvent
-	(*FollowRequest)(nil),       // 5: korvel.service.FollowRequest
-	(*FollowResponse)(nil),      // 6: korvel.service.FollowResponse
-	(*ReadRecordsRequest)(nil),  // 7: korvel.service.ReadRecordsRequest
-	(*ReadRecordsResponse)(nil), // 8: korvel.service.ReadRecordsResponse
-	(*RecordRun)(nil),           // 9: korvel.service.RecordRun
-	(*UserList)(nil),            // 10: korvel.service.UserList
-	(*ListGroupsResponse)(nil),  // 11: korvel.service.ListGroupsResponse
-	(*ConnectedDevices)(nil),    // 12: korvel.service.ConnectedDevices
-	(*MemberPushRequest)(nil),   // 13: korvel.service.MemberPushRequest
-	(*HeadsRequest)(nil),        // 14: korvel.service.HeadsRequest
-	(*v1.GroupCursor)(nil),      // 15: korvel.v1.GroupCursor
-	(*v1.GroupUpdate)(nil),      // 16: korvel.v1.GroupUpdate
+	(*AbridgementPlan)(nil),     // 5: korvel.service.AbridgementPlan
+	(*FollowRequest)(nil),       // 6: korvel.service.FollowRequest
+	(*FollowResponse)(nil),      // 7: korvel.service.FollowResponse
+	(*ReadRecordsRequest)(nil),  // 8: korvel.service.ReadRecordsRequest
+	(*ReadRecordsResponse)(nil), // 9: korvel.service.ReadRecordsResponse
+	(*RecordRun)(nil),           // 10: korvel.service.RecordRun
+	(*UserList)(nil),            // 11: korvel.service.UserList
+	(*ListGroupsResponse)(nil),  // 12: korvel.service.ListGroupsResponse
+	(*ConnectedDevices)(nil),    // 13: korvel.service.ConnectedDevices
+	(*MemberPushRequest)(nil),   // 14: korvel.service.MemberPushRequest
+	(*HeadsRequest)(nil),        // 15: korvel.service.HeadsRequest
+	(*v1.GroupCursor)(nil),      // 16: korvel.v1.GroupCursor
+	(*v1.GroupUpdate)(nil),      // 17: korvel.v1.GroupUpdate
 }
 var file_internal_servicepb_stream_proto_depIdxs = []int32{
-	14, // 0: korvel.service.FollowRequest.heads:type_name -> korvel.service.HeadsRequest
-	15, // 1: korvel.service.ReadRecordsRequest.cursors:type_name -> korvel.v1.GroupCursor
-	9,  // 2: korvel.service.ReadRecordsResponse.runs:type_name -> korvel.service.RecordRun
-	16, // 3: korvel.service.MemberPushRequest.update:type_name -> korvel.v1.GroupUpdate
+	15, // 0: korvel.service.FollowRequest.heads:type_name -> korvel.service.HeadsRequest
+	16, // 1: korvel.service.ReadRecordsRequest.cursors:type_name -> korvel.v1.GroupCursor
+	10, // 2: korvel.service.ReadRecordsResponse.runs:type_name -> korvel.service.RecordRun
+	17, // 3: korvel.service.MemberPushRequest.update:type_name -> korvel.v1.GroupUpdate
 	4,  // [4:4] is the sub-list for method output_type
 	4,  // [4:4] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
@@ -1020,7 +1108,7 @@ func file_internal_servicepb_stream_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_servicepb_stream_proto_rawDesc), len(file_internal_servicepb_stream_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1073,8 +1073,10 @@ type Commit struct {
 	LeafReferences []byte     `protobuf:"bytes,8,opt,name=leaf_references,json=leafReferences,proto3" json:"leaf_references,omitempty"`
 	// For a creation: the shard's clock before the account recorded the attempt.
 	CreationClock uint32 `protobuf:"varint,9,opt,name=creation_clock,json=creationClock,proto3" json:"creation_clock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Empty, or an encoded servicepb.AbridgementPlan. It is published with the record, and not stored.
+	AbridgementPlan []byte `protobuf:"bytes,14,opt,name=abridgement_plan,json=abridgementPlan,proto3" json:"abridgement_plan,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -1168,6 +1170,13 @@ func (x *Commit) GetCreationClock() uint32 {
 		return x.CreationClock
 	}
 	return 0
+}
+
+func (x *Commit) GetAbridgementPlan() []byte {
+	if x != nil {
+		return x.AbridgementPlan
+	}
+	return nil
 }
 
 // RequestRemoval stores a removal and appends its proposal, unless the epoch has one already.
@@ -1932,7 +1941,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\rwelcome_index\x18\x05 \x01(\rR\fwelcomeIndex\x12\x1e\n" +
 	"\vis_new_leaf\x18\x06 \x01(\bR\tisNewLeaf\x12!\n" +
 	"\fis_delegated\x18\a \x01(\bR\visDelegated\x12/\n" +
-	"\x14is_removed_by_member\x18\b \x01(\bR\x11isRemovedByMember\"\xfe\x02\n" +
+	"\x14is_removed_by_member\x18\b \x01(\bR\x11isRemovedByMember\"\xa9\x03\n" +
 	"\x06Commit\x12)\n" +
 	"\x06record\x18\x01 \x01(\v2\x11.korvel.v1.RecordR\x06record\x12'\n" +
 	"\x04next\x18\x02 \x01(\v2\x13.korvel.group.EpochR\x04next\x12\x12\n" +
@@ -1942,7 +1951,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x13ends_message_window\x18\x06 \x01(\bR\x11endsMessageWindow\x121\n" +
 	"\bremovals\x18\a \x03(\v2\x15.korvel.group.RemovalR\bremovals\x12'\n" +
 	"\x0fleaf_references\x18\b \x01(\fR\x0eleafReferences\x12%\n" +
-	"\x0ecreation_clock\x18\t \x01(\rR\rcreationClock\"z\n" +
+	"\x0ecreation_clock\x18\t \x01(\rR\rcreationClock\x12)\n" +
+	"\x10abridgement_plan\x18\x0e \x01(\fR\x0fabridgementPlan\"z\n" +
 	"\x0eRequestRemoval\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\aremoval\x18\x02 \x01(\v2\x15.korvel.group.RemovalR\aremoval\x12!\n" +

@@ -225,6 +225,7 @@ func (m *AuthenticateRequest) CloneVT() *AuthenticateRequest {
 	r.NotificationsOnly = m.NotificationsOnly
 	r.AcceptsHomeAddresses = m.AcceptsHomeAddresses
 	r.ReadsDeposits = m.ReadsDeposits
+	r.AcceptsAbridgedCommits = m.AcceptsAbridgedCommits
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1322,6 +1323,16 @@ func (m *AuthenticateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsAbridgedCommits {
+		i--
+		if m.AcceptsAbridgedCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.ReadsDeposits {
 		i--
@@ -2928,6 +2939,9 @@ func (m *AuthenticateRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.ReadsDeposits {
+		n += 2
+	}
+	if m.AcceptsAbridgedCommits {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4955,6 +4969,26 @@ func (m *AuthenticateRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReadsDeposits = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsAbridgedCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsAbridgedCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -129,7 +129,7 @@ func (x GetJoinResponse_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetJoinResponse_Kind.Descriptor instead.
 func (GetJoinResponse_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{25, 0}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // Record is one entry of a group's log. Sequences are consecutive from the creation, except before a
@@ -149,7 +149,9 @@ type Record struct {
 	// With COMMIT: the external_pub of the new epoch's GroupInfo, which only a member can verify.
 	ExternalPub []byte `protobuf:"bytes,7,opt,name=external_pub,json=externalPub,proto3" json:"external_pub,omitempty"`
 	// With CREATION and COMMIT: the time of the group's leader. Zero in a record of format version 1.
-	UnixMs        int64 `protobuf:"varint,15,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,15,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// Set in a pushed COMMIT whose body is abridged. A fetch always returns the complete body.
+	Abridgement   *Abridgement `protobuf:"bytes,12,opt,name=abridgement,proto3" json:"abridgement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +242,69 @@ func (x *Record) GetUnixMs() int64 {
 	return 0
 }
 
+func (x *Record) GetAbridgement() *Abridgement {
+	if x != nil {
+		return x.Abridgement
+	}
+	return nil
+}
+
+// Abridgement completes an abridged commit. Its body has CommitRequest.abridged_signature as the signature, an
+// empty membership tag, and none of the path secrets that are encrypted to a leaf.
+type Abridgement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the new epoch.
+	ConfirmedTranscriptHash []byte `protobuf:"bytes,1,opt,name=confirmed_transcript_hash,json=confirmedTranscriptHash,proto3" json:"confirmed_transcript_hash,omitempty"`
+	// The omitted path secrets that the recipients need. Each is a big-endian uint32 leaf index and an HPKECiphertext.
+	LeafCiphertexts [][]byte `protobuf:"bytes,2,rep,name=leaf_ciphertexts,json=leafCiphertexts,proto3" json:"leaf_ciphertexts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Abridgement) Reset() {
+	*x = Abridgement{}
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Abridgement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Abridgement) ProtoMessage() {}
+
+func (x *Abridgement) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Abridgement.ProtoReflect.Descriptor instead.
+func (*Abridgement) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Abridgement) GetConfirmedTranscriptHash() []byte {
+	if x != nil {
+		return x.ConfirmedTranscriptHash
+	}
+	return nil
+}
+
+func (x *Abridgement) GetLeafCiphertexts() [][]byte {
+	if x != nil {
+		return x.LeafCiphertexts
+	}
+	return nil
+}
+
 // Restore says that the log was rolled back. The group accepts no message until a member rebuilds it.
 type Restore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -253,7 +318,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[1]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +330,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[1]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +343,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{1}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Restore) GetPreviousSequence() uint64 {
@@ -311,7 +376,7 @@ type GroupUpdate struct {
 
 func (x *GroupUpdate) Reset() {
 	*x = GroupUpdate{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +388,7 @@ func (x *GroupUpdate) String() string {
 func (*GroupUpdate) ProtoMessage() {}
 
 func (x *GroupUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +401,7 @@ func (x *GroupUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupUpdate.ProtoReflect.Descriptor instead.
 func (*GroupUpdate) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{2}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupUpdate) GetGroupId() []byte {
@@ -387,7 +452,7 @@ type CommitInvitation struct {
 
 func (x *CommitInvitation) Reset() {
 	*x = CommitInvitation{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +464,7 @@ func (x *CommitInvitation) String() string {
 func (*CommitInvitation) ProtoMessage() {}
 
 func (x *CommitInvitation) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +477,7 @@ func (x *CommitInvitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitInvitation.ProtoReflect.Descriptor instead.
 func (*CommitInvitation) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{3}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CommitInvitation) GetEpoch() uint64 {
@@ -439,7 +504,7 @@ type GroupCursor struct {
 
 func (x *GroupCursor) Reset() {
 	*x = GroupCursor{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +516,7 @@ func (x *GroupCursor) String() string {
 func (*GroupCursor) ProtoMessage() {}
 
 func (x *GroupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +529,7 @@ func (x *GroupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCursor.ProtoReflect.Descriptor instead.
 func (*GroupCursor) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{4}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupCursor) GetGroupId() []byte {
@@ -495,7 +560,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +572,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +585,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{5}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupSummary) GetSeed() uint64 {
@@ -559,7 +624,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +636,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +649,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{6}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubscribeRequest) GetGroups() []*GroupCursor {
@@ -636,7 +701,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +713,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +726,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{7}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SubscribeResponse) GetChangedBuckets() []uint32 {
@@ -690,7 +755,7 @@ type CreateGroupRequest struct {
 
 func (x *CreateGroupRequest) Reset() {
 	*x = CreateGroupRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +767,7 @@ func (x *CreateGroupRequest) String() string {
 func (*CreateGroupRequest) ProtoMessage() {}
 
 func (x *CreateGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +780,7 @@ func (x *CreateGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGroupRequest.ProtoReflect.Descriptor instead.
 func (*CreateGroupRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{8}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateGroupRequest) GetGroupInfo() []byte {
@@ -749,13 +814,15 @@ type CommitRequest struct {
 	Invited bool `protobuf:"varint,10,opt,name=invited,proto3" json:"invited,omitempty"`
 	// Empty, or the membership tag of each held proposal that commit covers, in the commit's order.
 	MembershipTags [][]byte `protobuf:"bytes,11,rep,name=membership_tags,json=membershipTags,proto3" json:"membership_tags,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Optional: the result of mls.Group.SignAbridgedCommit. The service may then push the commit abridged.
+	AbridgedSignature []byte `protobuf:"bytes,14,opt,name=abridged_signature,json=abridgedSignature,proto3" json:"abridged_signature,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +834,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +847,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{9}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitRequest) GetCommit() []byte {
@@ -839,6 +906,13 @@ func (x *CommitRequest) GetMembershipTags() [][]byte {
 	return nil
 }
 
+func (x *CommitRequest) GetAbridgedSignature() []byte {
+	if x != nil {
+		return x.AbridgedSignature
+	}
+	return nil
+}
+
 // ProposeUpdateRequest hands the service an Update proposal to hold. The reply, a
 // CommitResponse with a conflict, comes when the epoch ends or the sender gets the reservation.
 type ProposeUpdateRequest struct {
@@ -854,7 +928,7 @@ type ProposeUpdateRequest struct {
 
 func (x *ProposeUpdateRequest) Reset() {
 	*x = ProposeUpdateRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +940,7 @@ func (x *ProposeUpdateRequest) String() string {
 func (*ProposeUpdateRequest) ProtoMessage() {}
 
 func (x *ProposeUpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +953,7 @@ func (x *ProposeUpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeUpdateRequest.ProtoReflect.Descriptor instead.
 func (*ProposeUpdateRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{10}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProposeUpdateRequest) GetProposal() []byte {
@@ -914,7 +988,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1000,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1013,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{11}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitResponse) GetSequence() uint64 {
@@ -981,7 +1055,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1067,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1080,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{12}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Conflict) GetEpoch() uint64 {
@@ -1092,7 +1166,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1178,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1191,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{13}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SendRequest) GetMessage() []byte {
@@ -1164,7 +1238,7 @@ type SendResponse struct {
 
 func (x *SendResponse) Reset() {
 	*x = SendResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1250,7 @@ func (x *SendResponse) String() string {
 func (*SendResponse) ProtoMessage() {}
 
 func (x *SendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1263,7 @@ func (x *SendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendResponse.ProtoReflect.Descriptor instead.
 func (*SendResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{14}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SendResponse) GetSequence() uint64 {
@@ -1210,7 +1284,7 @@ type AwaitUnsealRequest struct {
 
 func (x *AwaitUnsealRequest) Reset() {
 	*x = AwaitUnsealRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1296,7 @@ func (x *AwaitUnsealRequest) String() string {
 func (*AwaitUnsealRequest) ProtoMessage() {}
 
 func (x *AwaitUnsealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1309,7 @@ func (x *AwaitUnsealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitUnsealRequest.ProtoReflect.Descriptor instead.
 func (*AwaitUnsealRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{15}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AwaitUnsealRequest) GetAfterSequence() uint64 {
@@ -1259,7 +1333,7 @@ type AwaitUnsealResponse struct {
 
 func (x *AwaitUnsealResponse) Reset() {
 	*x = AwaitUnsealResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1345,7 @@ func (x *AwaitUnsealResponse) String() string {
 func (*AwaitUnsealResponse) ProtoMessage() {}
 
 func (x *AwaitUnsealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1358,7 @@ func (x *AwaitUnsealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitUnsealResponse.ProtoReflect.Descriptor instead.
 func (*AwaitUnsealResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{16}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AwaitUnsealResponse) GetMissed() *FetchResponse {
@@ -1321,7 +1395,7 @@ type EscrowRecipients struct {
 
 func (x *EscrowRecipients) Reset() {
 	*x = EscrowRecipients{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1407,7 @@ func (x *EscrowRecipients) String() string {
 func (*EscrowRecipients) ProtoMessage() {}
 
 func (x *EscrowRecipients) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1420,7 @@ func (x *EscrowRecipients) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EscrowRecipients.ProtoReflect.Descriptor instead.
 func (*EscrowRecipients) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{17}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EscrowRecipients) GetVersion() uint64 {
@@ -1382,7 +1456,7 @@ type EvictedUser struct {
 
 func (x *EvictedUser) Reset() {
 	*x = EvictedUser{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1468,7 @@ func (x *EvictedUser) String() string {
 func (*EvictedUser) ProtoMessage() {}
 
 func (x *EvictedUser) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1481,7 @@ func (x *EvictedUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictedUser.ProtoReflect.Descriptor instead.
 func (*EvictedUser) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{18}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EvictedUser) GetUser() string {
@@ -1447,7 +1521,7 @@ type DepositEscrowRequest struct {
 
 func (x *DepositEscrowRequest) Reset() {
 	*x = DepositEscrowRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1533,7 @@ func (x *DepositEscrowRequest) String() string {
 func (*DepositEscrowRequest) ProtoMessage() {}
 
 func (x *DepositEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1546,7 @@ func (x *DepositEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositEscrowRequest.ProtoReflect.Descriptor instead.
 func (*DepositEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{19}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DepositEscrowRequest) GetEpoch() uint64 {
@@ -1513,7 +1587,7 @@ type GetEscrowRequest struct {
 
 func (x *GetEscrowRequest) Reset() {
 	*x = GetEscrowRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1599,7 @@ func (x *GetEscrowRequest) String() string {
 func (*GetEscrowRequest) ProtoMessage() {}
 
 func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1612,7 @@ func (x *GetEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{20}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetEscrowRequest) GetEpoch() uint64 {
@@ -1558,7 +1632,7 @@ type GetEscrowResponse struct {
 
 func (x *GetEscrowResponse) Reset() {
 	*x = GetEscrowResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1644,7 @@ func (x *GetEscrowResponse) String() string {
 func (*GetEscrowResponse) ProtoMessage() {}
 
 func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1657,7 @@ func (x *GetEscrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEscrowResponse.ProtoReflect.Descriptor instead.
 func (*GetEscrowResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{21}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetEscrowResponse) GetMessageKeys() []byte {
@@ -1619,7 +1693,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1705,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1718,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{22}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FetchRequest) GetAfterSequence() uint64 {
@@ -1699,7 +1773,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1785,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1798,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{23}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FetchResponse) GetRecords() []*Record {
@@ -1775,7 +1849,7 @@ type GetJoinRequest struct {
 
 func (x *GetJoinRequest) Reset() {
 	*x = GetJoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1861,7 @@ func (x *GetJoinRequest) String() string {
 func (*GetJoinRequest) ProtoMessage() {}
 
 func (x *GetJoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1874,7 @@ func (x *GetJoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJoinRequest.ProtoReflect.Descriptor instead.
 func (*GetJoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{24}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetJoinRequest) GetOmitTree() bool {
@@ -1846,7 +1920,7 @@ type GetJoinResponse struct {
 
 func (x *GetJoinResponse) Reset() {
 	*x = GetJoinResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1932,7 @@ func (x *GetJoinResponse) String() string {
 func (*GetJoinResponse) ProtoMessage() {}
 
 func (x *GetJoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1945,7 @@ func (x *GetJoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJoinResponse.ProtoReflect.Descriptor instead.
 func (*GetJoinResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{25}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetJoinResponse) GetKind() GetJoinResponse_Kind {
@@ -1967,7 +2041,7 @@ type GetTreeRequest struct {
 
 func (x *GetTreeRequest) Reset() {
 	*x = GetTreeRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2053,7 @@ func (x *GetTreeRequest) String() string {
 func (*GetTreeRequest) ProtoMessage() {}
 
 func (x *GetTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2066,7 @@ func (x *GetTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTreeRequest.ProtoReflect.Descriptor instead.
 func (*GetTreeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{26}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetTreeRequest) GetEpoch() uint64 {
@@ -2012,7 +2086,7 @@ type GetTreeResponse struct {
 
 func (x *GetTreeResponse) Reset() {
 	*x = GetTreeResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2098,7 @@ func (x *GetTreeResponse) String() string {
 func (*GetTreeResponse) ProtoMessage() {}
 
 func (x *GetTreeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2111,7 @@ func (x *GetTreeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTreeResponse.ProtoReflect.Descriptor instead.
 func (*GetTreeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{27}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetTreeResponse) GetTree() []byte {
@@ -2069,7 +2143,7 @@ type GetGroupInfoRequest struct {
 
 func (x *GetGroupInfoRequest) Reset() {
 	*x = GetGroupInfoRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2155,7 @@ func (x *GetGroupInfoRequest) String() string {
 func (*GetGroupInfoRequest) ProtoMessage() {}
 
 func (x *GetGroupInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2168,7 @@ func (x *GetGroupInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupInfoRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{28}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetGroupInfoRequest) GetPruned() bool {
@@ -2131,7 +2205,7 @@ type GetGroupInfoResponse struct {
 
 func (x *GetGroupInfoResponse) Reset() {
 	*x = GetGroupInfoResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2217,7 @@ func (x *GetGroupInfoResponse) String() string {
 func (*GetGroupInfoResponse) ProtoMessage() {}
 
 func (x *GetGroupInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[29]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2230,7 @@ func (x *GetGroupInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetGroupInfoResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{29}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetGroupInfoResponse) GetGroupInfo() []byte {
@@ -2215,7 +2289,7 @@ type LeaseRepairRequest struct {
 
 func (x *LeaseRepairRequest) Reset() {
 	*x = LeaseRepairRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2301,7 @@ func (x *LeaseRepairRequest) String() string {
 func (*LeaseRepairRequest) ProtoMessage() {}
 
 func (x *LeaseRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[30]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2314,7 @@ func (x *LeaseRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRepairRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRepairRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{30}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LeaseRepairRequest) GetAfterSequence() uint64 {
@@ -2292,7 +2366,7 @@ type LeaseRepairResponse struct {
 
 func (x *LeaseRepairResponse) Reset() {
 	*x = LeaseRepairResponse{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[31]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2378,7 @@ func (x *LeaseRepairResponse) String() string {
 func (*LeaseRepairResponse) ProtoMessage() {}
 
 func (x *LeaseRepairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[31]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2391,7 @@ func (x *LeaseRepairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRepairResponse.ProtoReflect.Descriptor instead.
 func (*LeaseRepairResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{31}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LeaseRepairResponse) GetGranted() bool {
@@ -2357,7 +2431,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[32]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2443,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[32]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2456,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{32}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{33}
 }
 
 // CancelRejoinRequest removes an evicted user, who has no leaf for a commit to remove.
@@ -2395,7 +2469,7 @@ type CancelRejoinRequest struct {
 
 func (x *CancelRejoinRequest) Reset() {
 	*x = CancelRejoinRequest{}
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[33]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2481,7 @@ func (x *CancelRejoinRequest) String() string {
 func (*CancelRejoinRequest) ProtoMessage() {}
 
 func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_group_proto_msgTypes[33]
+	mi := &file_proto_korvel_v1_group_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2494,7 @@ func (x *CancelRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRejoinRequest.ProtoReflect.Descriptor instead.
 func (*CancelRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{33}
+	return file_proto_korvel_v1_group_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CancelRejoinRequest) GetUser() string {
@@ -2434,7 +2508,7 @@ var File_proto_korvel_v1_group_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/group.proto\x12\tkorvel.v1\"\xc3\x02\n" +
+	"\x1bproto/korvel/v1/group.proto\x12\tkorvel.v1\"\xfd\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.korvel.v1.Record.KindR\x04kind\x12\x14\n" +
@@ -2443,7 +2517,8 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x12\x1c\n" +
 	"\tproposals\x18\x06 \x03(\fR\tproposals\x12!\n" +
 	"\fexternal_pub\x18\a \x01(\fR\vexternalPub\x12\x17\n" +
-	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\"Y\n" +
+	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\x128\n" +
+	"\vabridgement\x18\f \x01(\v2\x16.korvel.v1.AbridgementR\vabridgement\"Y\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCREATION\x10\x01\x12\n" +
@@ -2451,7 +2526,10 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x06COMMIT\x10\x02\x12\f\n" +
 	"\bPROPOSAL\x10\x03\x12\v\n" +
 	"\aMESSAGE\x10\x04\x12\v\n" +
-	"\aRESTORE\x10\x05\"d\n" +
+	"\aRESTORE\x10\x05\"t\n" +
+	"\vAbridgement\x12:\n" +
+	"\x19confirmed_transcript_hash\x18\x01 \x01(\fR\x17confirmedTranscriptHash\x12)\n" +
+	"\x10leaf_ciphertexts\x18\x02 \x03(\fR\x0fleafCiphertexts\"d\n" +
 	"\aRestore\x12+\n" +
 	"\x11previous_sequence\x18\x01 \x01(\x04R\x10previousSequence\x12,\n" +
 	"\x12has_removed_leaves\x18\x02 \x01(\bR\x10hasRemovedLeaves\"\xe5\x01\n" +
@@ -2485,7 +2563,7 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x12CreateGroupRequest\x12\x1d\n" +
 	"\n" +
 	"group_info\x18\x01 \x01(\fR\tgroupInfo\x12\x12\n" +
-	"\x04tree\x18\x02 \x01(\fR\x04tree\"\x99\x02\n" +
+	"\x04tree\x18\x02 \x01(\fR\x04tree\"\xc8\x02\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1d\n" +
 	"\n" +
@@ -2497,7 +2575,8 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"canPropose\x12\x18\n" +
 	"\ainvited\x18\n" +
 	" \x01(\bR\ainvited\x12'\n" +
-	"\x0fmembership_tags\x18\v \x03(\fR\x0emembershipTags\"u\n" +
+	"\x0fmembership_tags\x18\v \x03(\fR\x0emembershipTags\x12-\n" +
+	"\x12abridged_signature\x18\x0e \x01(\fR\x11abridgedSignature\"u\n" +
 	"\x14ProposeUpdateRequest\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposal\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12\x1a\n" +
@@ -2641,67 +2720,69 @@ func file_proto_korvel_v1_group_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_group_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_proto_korvel_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_proto_korvel_v1_group_proto_goTypes = []any{
 	(Record_Kind)(0),             // 0: korvel.v1.Record.Kind
 	(GetJoinResponse_Kind)(0),    // 1: korvel.v1.GetJoinResponse.Kind
 	(*Record)(nil),               // 2: korvel.v1.Record
-	(*Restore)(nil),              // 3: korvel.v1.Restore
-	(*GroupUpdate)(nil),          // 4: korvel.v1.GroupUpdate
-	(*CommitInvitation)(nil),     // 5: korvel.v1.CommitInvitation
-	(*GroupCursor)(nil),          // 6: korvel.v1.GroupCursor
-	(*GroupSummary)(nil),         // 7: korvel.v1.GroupSummary
-	(*SubscribeRequest)(nil),     // 8: korvel.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),    // 9: korvel.v1.SubscribeResponse
-	(*CreateGroupRequest)(nil),   // 10: korvel.v1.CreateGroupRequest
-	(*CommitRequest)(nil),        // 11: korvel.v1.CommitRequest
-	(*ProposeUpdateRequest)(nil), // 12: korvel.v1.ProposeUpdateRequest
-	(*CommitResponse)(nil),       // 13: korvel.v1.CommitResponse
-	(*Conflict)(nil),             // 14: korvel.v1.Conflict
-	(*SendRequest)(nil),          // 15: korvel.v1.SendRequest
-	(*SendResponse)(nil),         // 16: korvel.v1.SendResponse
-	(*AwaitUnsealRequest)(nil),   // 17: korvel.v1.AwaitUnsealRequest
-	(*AwaitUnsealResponse)(nil),  // 18: korvel.v1.AwaitUnsealResponse
-	(*EscrowRecipients)(nil),     // 19: korvel.v1.EscrowRecipients
-	(*EvictedUser)(nil),          // 20: korvel.v1.EvictedUser
-	(*DepositEscrowRequest)(nil), // 21: korvel.v1.DepositEscrowRequest
-	(*GetEscrowRequest)(nil),     // 22: korvel.v1.GetEscrowRequest
-	(*GetEscrowResponse)(nil),    // 23: korvel.v1.GetEscrowResponse
-	(*FetchRequest)(nil),         // 24: korvel.v1.FetchRequest
-	(*FetchResponse)(nil),        // 25: korvel.v1.FetchResponse
-	(*GetJoinRequest)(nil),       // 26: korvel.v1.GetJoinRequest
-	(*GetJoinResponse)(nil),      // 27: korvel.v1.GetJoinResponse
-	(*GetTreeRequest)(nil),       // 28: korvel.v1.GetTreeRequest
-	(*GetTreeResponse)(nil),      // 29: korvel.v1.GetTreeResponse
-	(*GetGroupInfoRequest)(nil),  // 30: korvel.v1.GetGroupInfoRequest
-	(*GetGroupInfoResponse)(nil), // 31: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairRequest)(nil),   // 32: korvel.v1.LeaseRepairRequest
-	(*LeaseRepairResponse)(nil),  // 33: korvel.v1.LeaseRepairResponse
-	(*LeaveRequest)(nil),         // 34: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),  // 35: korvel.v1.CancelRejoinRequest
-	nil,                          // 36: korvel.v1.LeaseRepairRequest.SeenRemovalsEntry
+	(*Abridgement)(nil),          // 3: korvel.v1.Abridgement
+	(*Restore)(nil),              // 4: korvel.v1.Restore
+	(*GroupUpdate)(nil),          // 5: korvel.v1.GroupUpdate
+	(*CommitInvitation)(nil),     // 6: korvel.v1.CommitInvitation
+	(*GroupCursor)(nil),          // 7: korvel.v1.GroupCursor
+	(*GroupSummary)(nil),         // 8: korvel.v1.GroupSummary
+	(*SubscribeRequest)(nil),     // 9: korvel.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),    // 10: korvel.v1.SubscribeResponse
+	(*CreateGroupRequest)(nil),   // 11: korvel.v1.CreateGroupRequest
+	(*CommitRequest)(nil),        // 12: korvel.v1.CommitRequest
+	(*ProposeUpdateRequest)(nil), // 13: korvel.v1.ProposeUpdateRequest
+	(*CommitResponse)(nil),       // 14: korvel.v1.CommitResponse
+	(*Conflict)(nil),             // 15: korvel.v1.Conflict
+	(*SendRequest)(nil),          // 16: korvel.v1.SendRequest
+	(*SendResponse)(nil),         // 17: korvel.v1.SendResponse
+	(*AwaitUnsealRequest)(nil),   // 18: korvel.v1.AwaitUnsealRequest
+	(*AwaitUnsealResponse)(nil),  // 19: korvel.v1.AwaitUnsealResponse
+	(*EscrowRecipients)(nil),     // 20: korvel.v1.EscrowRecipients
+	(*EvictedUser)(nil),          // 21: korvel.v1.EvictedUser
+	(*DepositEscrowRequest)(nil), // 22: korvel.v1.DepositEscrowRequest
+	(*GetEscrowRequest)(nil),     // 23: korvel.v1.GetEscrowRequest
+	(*GetEscrowResponse)(nil),    // 24: korvel.v1.GetEscrowResponse
+	(*FetchRequest)(nil),         // 25: korvel.v1.FetchRequest
+	(*FetchResponse)(nil),        // 26: korvel.v1.FetchResponse
+	(*GetJoinRequest)(nil),       // 27: korvel.v1.GetJoinRequest
+	(*GetJoinResponse)(nil),      // 28: korvel.v1.GetJoinResponse
+	(*GetTreeRequest)(nil),       // 29: korvel.v1.GetTreeRequest
+	(*GetTreeResponse)(nil),      // 30: korvel.v1.GetTreeResponse
+	(*GetGroupInfoRequest)(nil),  // 31: korvel.v1.GetGroupInfoRequest
+	(*GetGroupInfoResponse)(nil), // 32: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairRequest)(nil),   // 33: korvel.v1.LeaseRepairRequest
+	(*LeaseRepairResponse)(nil),  // 34: korvel.v1.LeaseRepairResponse
+	(*LeaveRequest)(nil),         // 35: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),  // 36: korvel.v1.CancelRejoinRequest
+	nil,                          // 37: korvel.v1.LeaseRepairRequest.SeenRemovalsEntry
 }
 var file_proto_korvel_v1_group_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Record.kind:type_name -> korvel.v1.Record.Kind
-	2,  // 1: korvel.v1.GroupUpdate.records:type_name -> korvel.v1.Record
-	5,  // 2: korvel.v1.GroupUpdate.commit_invitation:type_name -> korvel.v1.CommitInvitation
-	2,  // 3: korvel.v1.CommitInvitation.proposals:type_name -> korvel.v1.Record
-	6,  // 4: korvel.v1.SubscribeRequest.groups:type_name -> korvel.v1.GroupCursor
-	7,  // 5: korvel.v1.SubscribeRequest.summary:type_name -> korvel.v1.GroupSummary
-	6,  // 6: korvel.v1.SubscribeResponse.heads:type_name -> korvel.v1.GroupCursor
-	14, // 7: korvel.v1.CommitResponse.conflict:type_name -> korvel.v1.Conflict
-	2,  // 8: korvel.v1.Conflict.records:type_name -> korvel.v1.Record
-	2,  // 9: korvel.v1.Conflict.proposals:type_name -> korvel.v1.Record
-	25, // 10: korvel.v1.AwaitUnsealResponse.missed:type_name -> korvel.v1.FetchResponse
-	20, // 11: korvel.v1.EscrowRecipients.users:type_name -> korvel.v1.EvictedUser
-	2,  // 12: korvel.v1.FetchResponse.records:type_name -> korvel.v1.Record
-	1,  // 13: korvel.v1.GetJoinResponse.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	36, // 14: korvel.v1.LeaseRepairRequest.seen_removals:type_name -> korvel.v1.LeaseRepairRequest.SeenRemovalsEntry
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 1: korvel.v1.Record.abridgement:type_name -> korvel.v1.Abridgement
+	2,  // 2: korvel.v1.GroupUpdate.records:type_name -> korvel.v1.Record
+	6,  // 3: korvel.v1.GroupUpdate.commit_invitation:type_name -> korvel.v1.CommitInvitation
+	2,  // 4: korvel.v1.CommitInvitation.proposals:type_name -> korvel.v1.Record
+	7,  // 5: korvel.v1.SubscribeRequest.groups:type_name -> korvel.v1.GroupCursor
+	8,  // 6: korvel.v1.SubscribeRequest.summary:type_name -> korvel.v1.GroupSummary
+	7,  // 7: korvel.v1.SubscribeResponse.heads:type_name -> korvel.v1.GroupCursor
+	15, // 8: korvel.v1.CommitResponse.conflict:type_name -> korvel.v1.Conflict
+	2,  // 9: korvel.v1.Conflict.records:type_name -> korvel.v1.Record
+	2,  // 10: korvel.v1.Conflict.proposals:type_name -> korvel.v1.Record
+	26, // 11: korvel.v1.AwaitUnsealResponse.missed:type_name -> korvel.v1.FetchResponse
+	21, // 12: korvel.v1.EscrowRecipients.users:type_name -> korvel.v1.EvictedUser
+	2,  // 13: korvel.v1.FetchResponse.records:type_name -> korvel.v1.Record
+	1,  // 14: korvel.v1.GetJoinResponse.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	37, // 15: korvel.v1.LeaseRepairRequest.seen_removals:type_name -> korvel.v1.LeaseRepairRequest.SeenRemovalsEntry
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_group_proto_init() }
@@ -2715,7 +2796,7 @@ func file_proto_korvel_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_group_proto_rawDesc), len(file_proto_korvel_v1_group_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
