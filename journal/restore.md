@@ -98,14 +98,22 @@ second, with a new credential, and the nodes stopped 0.4 s later. The pool is re
 was a leaf in the backup that no KeyPackage in the ledger could replace (I3). A test that builds this state loses the same message.
 Reading the rebuild found two more ways to skip a member.
 
-| Cause | Change | Cost |
+| Cause | First fix, since removed | Its cost |
 |---|---|---|
-| A connected user has yet to upload | The claim waits for the upload | Up to 10 s |
-| The leaf is newer than the last-resort KeyPackage. Waiting does not help an offline user | After a restore, a device uploads that KeyPackage before its first leaf with a new credential | One count and at most one upload for each credential and start of a device. Refreshes are exempt, so no revocation waits |
-| A claim had no answer for 10 s, or failed because the rebuilder disconnected | Only a final refusal ends a claim | The group accepts no message while a member's account shard is unavailable, and each new holder of the lease repeats the rebuild |
-| A sibling's removal or refresh changed the leaf during the rebuild, which counted as a replacement | Only a leaf from a KeyPackage counts | At most five more rounds |
+| A connected user has yet to upload | The claim waits for the upload | Up to 10 s for the first `Send` |
+| The leaf is newer than the last-resort KeyPackage | A device uploads that KeyPackage before its first leaf with a new credential | One count and at most one upload for each credential |
+| A claim had no answer for 10 s, or failed because the rebuilder disconnected | Only a final refusal ends a claim | A second loop of claims beside that of the repair |
+| A sibling's removal or refresh changed the leaf during the rebuild | Only a leaf from a KeyPackage counts as replaced | At most five more rounds |
 
-A user who has no valid KeyPackage and no connected device is still skipped. Waiting for that user would close the group without limit.
+Those fixes left the offline user whose KeyPackages a revocation has voided, and they relied on the rebuilder. The mistake was to
+make the Welcome always succeed. Now the state machine checks the outcome: a rebuild ends only when each member has a join after the
+`RESTORE` record. The service proposes to evict the others, so escrow covers every cause, and all four fixes were deleted.
+
+| Option for a member without a Welcome | Verdict |
+|---|---|
+| Wait for a KeyPackage | Closes the group without limit |
+| Keep the leaf, and deposit for its user anyway | Senders refuse a deposit for a user with a leaf, and that check limits what a node can ask for |
+| Evict | Chosen. It needs no new row or command. It costs one account read and two Raft entries for each such user, and a deposit in each epoch until they return |
 
 ## Planted bugs
 

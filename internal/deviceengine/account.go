@@ -40,11 +40,6 @@ type account struct {
 	completedSync   uint64
 	isSyncRequested atomic.Bool
 
-	// lastResortEpoch is the highest credential epoch for which ensureLastResort has succeeded. lastResortMutex
-	// guards it, and precedes operationMutex.
-	lastResortEpoch uint64
-	lastResortMutex contextMutex
-
 	pushMutex sync.Mutex
 	pushes    []*korvelv1.AccountUpdate
 

@@ -140,6 +140,8 @@ func (g *group) submitUntilAccepted(ctx context.Context, plan commitPlan, prepar
 		} else if isAnyError(err, ErrNotMember, ErrAlreadyMember) && attemptCount == 1 {
 			// The state may be behind, or the leaf evicted.
 			err = g.sync(ctx)
+		} else if hasCode(err, korvelv1.Error_REBUILD_REQUIRED) && len(plan.add) > 0 {
+			_, err = g.ensureRebuilt(ctx)
 		}
 		if err != nil {
 			return Position{}, err
@@ -191,7 +193,7 @@ func (g *group) attemptCommit(ctx context.Context, plan commitPlan, conflict *ko
 			err = a.sync(ctx)
 		}
 	} else {
-		err = g.useLeafGeneration(ctx, attempt)
+		err = a.useGeneration(ctx, virtualclient.OperationLeafNode, attempt)
 	}
 	if isAnyError(err, errNotActive, errStateChanged) {
 		return attemptResult{}, nil

@@ -141,26 +141,6 @@ func (d *Device) countKeyPackages(ctx context.Context) (availableCount uint32, h
 	return response.GetKeyPackageCount().GetAvailableCount(), response.GetKeyPackageCount().GetHasLastResort(), err
 }
 
-// ensureLastResort returns once the account has a last-resort KeyPackage of at least credentialEpoch.
-func (d *Device) ensureLastResort(ctx context.Context, credentialEpoch uint64) error {
-	a := d.account
-	if err := a.lastResortMutex.lock(ctx); err != nil {
-		return err
-	}
-	defer a.lastResortMutex.unlock()
-	if a.lastResortEpoch >= credentialEpoch {
-		return nil
-	}
-	_, hasLastResort, err := d.countKeyPackages(ctx)
-	if err == nil && !hasLastResort {
-		err = d.uploadKeyPackages(ctx, 0, true)
-	}
-	if err == nil {
-		a.lastResortEpoch = credentialEpoch
-	}
-	return err
-}
-
 func (d *Device) fillPool(ctx context.Context) error {
 	if err := d.account.uploadMutex.lock(ctx); err != nil {
 		return err

@@ -30,9 +30,6 @@ type replacement struct {
 	keyPackage *mls.KeyPackage
 }
 
-// claimFunc is Device.claimKeyPackage or Device.claimAfterUpload.
-type claimFunc func(ctx context.Context, user string, minCredentialEpoch uint64) (*KeyPackage, error)
-
 // replaceUnchangedLeaves replaces the leaves of epoch that the group still has. The user of any other
 // leaf has committed or joined since. A user with no usable KeyPackage keeps the leaf, and resyncs.
 func (g *group) replaceUnchangedLeaves(ctx context.Context, epoch uint64) error {
@@ -46,7 +43,7 @@ func (g *group) replaceUnchangedLeaves(ctx context.Context, epoch uint64) error 
 			return err
 		}
 		var claimed []replacement
-		claimed, remaining = claimReplacements(ctx, remaining, g.device.claimKeyPackage)
+		claimed, remaining = g.device.claimReplacements(ctx, remaining)
 		err = g.commitReplacements(ctx, claimed)
 	}
 	return err
@@ -93,7 +90,7 @@ func (t *transaction) proposeReplacements(candidates []replacement) (proposals [
 
 // claimReplacements claims a KeyPackage that satisfies I3 for each of leaves. The leaf of a user whose
 // account refuses is in neither result.
-func claimReplacements(ctx context.Context, leaves []replacement, claim claimFunc) (claimed, unanswered []replacement) {
+func (d *Device) claimReplacements(ctx context.Context, leaves []replacement) (claimed, unanswered []replacement) {
 	ctx, cancel := context.WithTimeout(ctx, claimRoundTimeout+claimTimePerUser*time.Duration(len(leaves)))
 	defer cancel()
 	// A random order keeps the same unanswered claims from filling the window in every round.
@@ -101,7 +98,7 @@ func claimReplacements(ctx context.Context, leaves []replacement, claim claimFun
 	_ = runParallel(ctx, len(leaves), maxSmallCalls, func(ctx context.Context, position int) error {
 		if index := order[position]; ctx.Err() == nil {
 			owner := readCredential(leaves[index].leaf.Credential)
-			keyPackage, err := claim(ctx, owner.User, owner.Epoch)
+			keyPackage, err := d.claimKeyPackage(ctx, owner.User, owner.Epoch)
 			if err == nil {
 				leaves[index].keyPackage, _ = mls.ParseKeyPackage(keyPackage.Data) // claimKeyPackage has parsed it.
 			}

@@ -9,7 +9,6 @@ import (
 
 	"korvel.example/korvel/internal/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
-	"korvel.example/korvel/virtualclient"
 )
 
 // After a restore, a member that had applied a lost commit has deleted the secrets of the restored epoch.
@@ -123,8 +122,8 @@ func (g *group) wasRestoredAfter(ctx context.Context, sequence uint64) bool {
 	return g.fetchRecords(ctx, 1) == nil && isLaterIncarnation(g.getView().head, sequence)
 }
 
-// rebuildBeforeCommit precedes an ordinary commit, which a sibling that had applied a lost one cannot follow.
-// That sibling would get no Welcome either while the user's KeyPackages are older than the new leaf (I3).
+// rebuildBeforeCommit precedes an ordinary commit, after which the user's KeyPackages could be too old to
+// replace the leaf (I3), so that the rebuild would evict the user.
 // A removal does not wait, because the rebuild would give the user a Welcome.
 func (g *group) rebuildBeforeCommit(ctx context.Context, plan commitPlan) error {
 	if !g.getView().mayNeedRebuild || len(plan.remove) > 0 {
@@ -133,19 +132,6 @@ func (g *group) rebuildBeforeCommit(ctx context.Context, plan commitPlan) error 
 		return err
 	}
 	return g.sync(ctx)
-}
-
-// useLeafGeneration is useGeneration for a new own leaf. After a restore, it first ensures that the ledger has
-// a KeyPackage with which the next rebuild can replace that leaf (I3). A refresh does not wait for that.
-func (g *group) useLeafGeneration(ctx context.Context, use func(generation) error) error {
-	return g.device.account.useGeneration(ctx, virtualclient.OperationLeafNode, func(next generation) error {
-		if korvelv1.GetIncarnation(next.credentialEpoch) > 0 && !g.getView().isStale(next.revocationCount) {
-			if err := g.device.ensureLastResort(ctx, next.credentialEpoch); err != nil {
-				return err
-			}
-		}
-		return use(next)
-	})
 }
 
 // ensureRebuilt returns once the group accepts messages after a restore. wasPending is false if it already did.
@@ -183,25 +169,45 @@ func (g *group) wasRebuildInterrupted(ctx context.Context, lease *korvelv1.Lease
 		lease != nil && g.wasRestoredAfter(ctx, lease.RestoreSequence)
 }
 
+// rebuildGroup is the work of the holder of lease.
 func (g *group) rebuildGroup(ctx context.Context, lease *korvelv1.LeaseRepairResponse) error {
-	err := g.ensureCurrentWithoutRepair(ctx)
-	if err == nil && g.getView().resyncSequence < lease.RestoreSequence {
-		err = g.device.ResyncGroup(ctx, g.id)
+	if err := g.ensureCurrentWithoutRepair(ctx); err != nil {
+		return err
 	}
-	if err == nil {
-		// The term may have ended meanwhile, and the next holder may have finished.
-		if isPending, err := g.isRebuildPending(ctx, lease.RestoreSequence); !isPending {
+	if g.getView().resyncSequence < lease.RestoreSequence {
+		if err := g.device.ResyncGroup(ctx, g.id); err != nil {
 			return err
 		}
 	}
-	if err == nil && len(lease.RemovedUsers) > 0 {
-		_, err = g.submitUntilAccepted(ctx, commitPlan{remove: lease.RemovedUsers}, g.ensureCurrentWithoutRepair)
+	// The term may have ended meanwhile, and the next holder may have finished.
+	current, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{OnlyForRebuild: true})
+	if err != nil || current.GetRestoreSequence() != lease.RestoreSequence {
+		return err
 	}
-	if err == nil {
-		err = g.replaceAllLeaves(ctx, lease.RestoreSequence, g.device.newRebuildClaim())
+	if len(current.RemovedUsers) > 0 {
+		if _, err := g.submitUntilAccepted(ctx, commitPlan{remove: current.RemovedUsers}, g.ensureCurrentWithoutRepair); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		_, err = g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{Release: true, RebuiltSequence: lease.RestoreSequence})
+	if err := g.replaceUnchangedLeaves(ctx, g.getView().epoch); err != nil {
+		return err
 	}
-	return err
+	return g.finishRebuild(ctx, lease.RestoreSequence)
+}
+
+// finishRebuild commits the evictions that the service proposes for the members who got no Welcome. They read
+// the next messages from escrow when they rejoin.
+func (g *group) finishRebuild(ctx context.Context, restoreSequence uint64) error {
+	for attemptCount := 0; ; attemptCount++ {
+		_, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{Release: true, RebuiltSequence: restoreSequence})
+		if !hasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
+			return err
+		} else if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
+			return err
+		} else if err := g.fetchRecords(ctx, foregroundFetchBytes); err != nil {
+			return err
+		} else if _, err := g.submitUntilAccepted(ctx, commitPlan{needsPath: true}, g.ensureCurrentWithoutRepair); err != nil {
+			return err
+		}
+	}
 }

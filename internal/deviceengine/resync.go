@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
 )
 
 // externalKeyVerifierCount is the expected number of members of a large group that verify an epoch's
@@ -23,7 +24,7 @@ const externalKeyVerifierCount = 16
 // epoch by replaying the log or by joining, and both validate the whole tree first.
 func (g *group) attemptResync(ctx context.Context) (result attemptResult, err error) {
 	d := g.device
-	err = g.useLeafGeneration(ctx, func(generation generation) error {
+	err = d.account.useGeneration(ctx, virtualclient.OperationLeafNode, func(generation generation) error {
 		view := g.getView()
 		request := &korvelv1.GetGroupInfoRequest{Pruned: true, CompressTree: true, Reserve: view.isStale(generation.revocationCount)}
 		response, err := g.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})

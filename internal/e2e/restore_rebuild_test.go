@@ -114,3 +114,77 @@ func TestRestoreRepeatsAnUnansweredClaim(t *testing.T) {
 	s.colleague.Connect()
 	s.waitForTexts(later, s.colleague)
 }
+
+// The revocation voids the user's KeyPackages, and the phone, which has applied a lost commit, is offline.
+func TestRestoreDeliversLaterMessagesToAMemberWithoutKeyPackage(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone := s.linkDevice("phone")
+	s.createGroups(1)
+	group := s.groups[0]
+	s.verifyConvergence(group, phone, s.laptop, s.colleague)
+	rollBack := s.createBackup()
+	s.requireSuccess(s.colleague.UpdateLeaf(s.ctx, group))
+	s.requireNoError(phone.SyncGroup(s.ctx, group))
+	phone.Disconnect()
+	s.revokeAsAdministrator(s.laptop)
+	rollBack()
+	s.resumeShards(restore.Options{})
+
+	later := s.sendMessages(s.colleague, group, "later", 2)
+	s.createBackup()()
+	s.resumeShards(restore.Options{})
+	later = append(later, s.sendMessages(s.colleague, group, "after the second restore", 2)...)
+	phone.Connect()
+	s.waitForTexts(later, phone)
+	s.verifyConvergence(group, phone, s.colleague)
+}
+
+// The user has had no revocation. The rebuilder is told that no KeyPackage exists, as after their expiry.
+func TestRestoreDeliversLaterMessagesToAMemberWhomTheRebuilderSkips(t *testing.T) {
+	s := newRestoreScenario(t)
+	client := s.Dial(transport.Config{Observe: func(attempt transport.Attempt) {
+		if attempt.Request.GetClaimKeyPackage().GetUser() == s.user && attempt.Response != nil {
+			attempt.Response.Body = &korvelv1.Response_Error{Error: &korvelv1.Error{Code: korvelv1.Error_NO_KEY_PACKAGE}}
+		}
+	}})
+	rebuilder := s.enrolUser("rebuilder", func(config *deviceengine.Config) { config.Client = client })
+	phone := s.linkDevice("phone")
+	s.createGroups(1, rebuilder.User())
+	group := s.groups[0]
+	s.verifyConvergence(group, phone, s.laptop, s.colleague, rebuilder)
+	phone.Disconnect() // Unlike the laptop, it keeps the secrets of the restored epoch.
+	rollBack := s.createBackup()
+	s.requireSuccess(s.laptop.UpdateLeaf(s.ctx, group))
+	s.laptop.Disconnect()
+	s.colleague.Disconnect()
+	rollBack()
+	s.resumeShards(restore.Options{})
+
+	later := s.sendMessages(rebuilder, group, "later", 2)
+	for _, d := range []*fixture.Device{s.colleague, s.laptop, phone} {
+		d.Connect()
+		s.waitForTexts(later, d)
+		s.requireSuccess(d.UpdateLeaf(s.ctx, group))
+		later = append(later, s.sendMessages(d, group, "after returning", 1)...)
+	}
+	s.verifyConvergence(group, phone, s.laptop, s.colleague, rebuilder)
+}
+
+// A commit that also removes a member does not start with a rebuild, so the service refuses its first attempt.
+func TestCommitThatAddsAMemberFollowsTheRebuild(t *testing.T) {
+	s := newRestoreScenario(t)
+	invitee := s.enrolUser("invitee")
+	s.createGroups(1)
+	group := s.groups[0]
+	s.verifyConvergence(group, s.laptop, s.colleague)
+	s.createBackup()()
+	s.resumeShards(restore.Options{})
+	s.waitForKind(s.laptop, group, deviceengine.EventRestored)
+
+	keyPackage, err := s.laptop.ClaimKeyPackage(s.ctx, invitee.User())
+	s.requireNoError(err)
+	s.requireSuccess(s.laptop.Commit(s.ctx, group, deviceengine.Change{
+		Add: []*deviceengine.KeyPackage{keyPackage}, Remove: []string{s.colleague.User()},
+	}))
+	s.verifyConvergence(group, s.laptop, invitee)
+}

@@ -35,7 +35,7 @@ func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
 		group.FirstSequence = group.head + 1
 	}
 	if group.Rebuild != nil {
-		if err := group.excludeRemovedUsers(commit); err != nil {
+		if err := t.admitDuringRebuild(group, commit); err != nil {
 			t.reportClosedAttempt(id, record.Epoch, BuildIntentID(commit), ListJoiningUsers(commit.Changes))
 			return err
 		}

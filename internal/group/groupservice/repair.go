@@ -13,14 +13,16 @@ func (c *call) leaseRepair(request *korvelv1.LeaseRepairRequest) (*korvelv1.Leas
 	if len(request.SeenRemovals) > 0 {
 		return c.listRemainingUsers(request.SeenRemovals)
 	}
+	if request.Release && request.RebuiltSequence != 0 {
+		if err := c.finishRebuild(request.RebuiltSequence); err != nil {
+			return nil, err
+		}
+	}
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
 	response := &korvelv1.LeaseRepairResponse{}
 	if request.Release {
 		coordinator.repairLease.Release(c.caller.DeviceKey)
-		if request.RebuiltSequence != 0 {
-			return response, c.finishRebuild(request.RebuiltSequence)
-		}
 		return response, nil
 	}
 	return response, c.readSnapshot(func(view *group.View) error {

@@ -1,7 +1,10 @@
 package groupservice
 
 import (
+	"cmp"
 	"context"
+
+	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouppb"
@@ -29,19 +32,60 @@ func (s *service) executeRestoreStep(
 	return answer, err
 }
 
-// finishRebuild requires the group's lock.
+// finishRebuild proposes to evict the members whom the caller has given no Welcome, so that escrow covers
+// them (P7). It then answers REBUILD_REQUIRED until a commit has done so.
 func (c *call) finishRebuild(restoreSequence uint64) error {
+	var skippedUsers []string
 	err := c.readSnapshot(func(view *group.View) error {
-		if view.GetMember(c.id, c.caller.User).GetState() != korvelv1.Membership_MEMBER {
+		caller := view.GetMember(c.id, c.caller.User)
+		if caller.GetState() != korvelv1.Membership_MEMBER {
 			return group.NewNotMemberError(c.id, c.caller.User)
+		}
+		isPending := view.GetGroup(c.id).GetRebuild().GetRestoreSequence() == restoreSequence
+		if isPending && group.HasJoinedAfter(caller, restoreSequence) {
+			skippedUsers = view.ListSkippedUsers(c.id, restoreSequence)
 		}
 		return nil
 	})
-	if err == nil {
-		body := &grouppb.Command_FinishRebuild{FinishRebuild: restoreSequence}
-		_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
+	var evictions errgroup.Group
+	evictions.SetLimit(maxConcurrentEvictions)
+	for _, user := range skippedUsers {
+		evictions.Go(func() error { return (&call{service: c.service, ctx: c.ctx, id: c.id}).evictSkippedUser(user) })
 	}
+	if err := cmp.Or(err, evictions.Wait()); err != nil {
+		return err
+	}
+	body := &grouppb.Command_FinishRebuild{FinishRebuild: restoreSequence}
+	_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
 	return err
+}
+
+// evictSkippedUser first stores the devices of user, who may have had no revocation, as the recipients of
+// deposits. It reads the revocation count before the devices, so the seal of any later revocation replaces them.
+func (c *call) evictSkippedUser(user string) error {
+	var leafCount uint64
+	seal, isProposed := &servicepb.SealRequest{User: user, GroupIds: [][]byte{c.id[:]}}, false
+	err := c.readSnapshot(func(view *group.View) error {
+		leafCount, isProposed = view.GetMember(c.id, user).GetRevocationCount(), view.GetRemoval(c.id, user) != nil
+		seal.RevocationCount = max(leafCount, view.GetMinimum(user).GetRevocationCount())
+		return nil
+	})
+	if err != nil || isProposed {
+		return err
+	}
+	devices, err := c.listDevices([]string{user})
+	if err != nil {
+		return err
+	}
+	for _, device := range devices[user] {
+		if device.State == korvelv1.Device_ACTIVE {
+			seal.DeviceKeys = append(seal.DeviceKeys, device.Key)
+		}
+	}
+	if _, err := c.sealGroups(c.ctx, seal); err != nil {
+		return err
+	}
+	return c.evictLeaf(&servicepb.EvictRequest{User: user, MayRejoin: true, RevocationCount: leafCount + 1})
 }
 
 // listRemainingUsers returns the users of seenRemovals whose membership is the one that the removal had ended.

@@ -27,9 +27,14 @@ func (f *fixture) restoreGroup(removed ...*grouptest.Member) {
 	}
 }
 
+func (f *fixture) resyncMember(member *grouptest.Member) {
+	f.requireSuccess(member, member.BuildExternalCommit(f.getGroupInfo(member), member.BuildRemove()))
+	f.syncMembers(member)
+}
+
 func TestRestoredGroupAcceptsNoMessageUntilRemovedLeavesAreGone(t *testing.T) {
-	runWithGroup(t, 3, func(f *fixture) {
-		sender, removed := f.members[0], f.members[2]
+	runWithGroup(t, 2, func(f *fixture) {
+		sender, removed := f.members[0], f.members[1]
 		kept, inFlight := sender.BuildMessage("kept"), sender.BuildMessage("in flight")
 		f.requireSequence(f.submitRequest(sender, kept), 3)
 		f.restoreGroup(removed)
@@ -40,10 +45,13 @@ func TestRestoredGroupAcceptsNoMessageUntilRemovedLeavesAreGone(t *testing.T) {
 		f.requireError(removed, &korvelv1.GetGroupInfoRequest{}, korvelv1.Error_NOT_MEMBER)
 
 		f.syncMembers(sender, sender)
-		f.commitProposals(sender)
+		f.resyncMember(sender)
 		f.requireError(sender, sender.BuildMessage("early"), korvelv1.Error_REBUILD_REQUIRED)
 		f.requireError(sender, finish, korvelv1.Error_REBUILD_REQUIRED)
+		f.requireError(sender, sender.BuildCommit(nil, removed.BuildRemove(), removed.BuildAdd()), korvelv1.Error_REBUILD_REQUIRED)
 		f.commitProposals(sender, removed.BuildRemove())
+		f.requireError(sender, sender.BuildCommit(nil, removed.BuildAdd()), korvelv1.Error_REBUILD_REQUIRED)
+		f.requireNoIntents()
 		f.requireSuccess(sender, finish)
 		f.requireSequence(f.submitRequest(sender, sender.BuildMessage("later")), restoreSequence+3)
 
@@ -51,6 +59,37 @@ func TestRestoredGroupAcceptsNoMessageUntilRemovedLeavesAreGone(t *testing.T) {
 		stale := sender.BuildMessage("of a lost epoch")
 		stale.AfterSequence = 5
 		f.requireError(sender, stale, korvelv1.Error_WRONG_EPOCH)
+	})
+}
+
+func TestRebuildEndsOnlyWhenEachMemberHasJoinedOrIsEvicted(t *testing.T) {
+	runWithGroup(t, 3, func(f *fixture) {
+		rebuilder, replaced, skipped := f.members[0], f.members[1], f.members[2]
+		activeKey, revokedKey := generateDeviceKey(), generateDeviceKey()
+		f.accounts.devices = []*korvelv1.Device{
+			{Key: activeKey, State: korvelv1.Device_ACTIVE}, {Key: revokedKey, State: korvelv1.Device_REVOKED},
+		}
+		f.restoreGroup()
+		finish := &korvelv1.LeaseRepairRequest{Release: true, RebuiltSequence: restoreSequence}
+		f.requireError(rebuilder, finish, korvelv1.Error_REBUILD_REQUIRED)
+		f.syncMembers(rebuilder, rebuilder)
+		f.requireProposalCount(rebuilder, 0)
+
+		f.resyncMember(rebuilder)
+		f.commitProposals(rebuilder, replaced.BuildRemove(), replaced.BuildAdd())
+		for range 2 {
+			f.requireError(rebuilder, finish, korvelv1.Error_REBUILD_REQUIRED)
+			f.requireProposalCount(rebuilder, 1)
+		}
+		f.requireError(rebuilder, rebuilder.BuildMessage("early"), korvelv1.Error_REBUILD_REQUIRED)
+		f.commitServiceProposals(rebuilder)
+		f.requireMembership(skipped, korvelv1.Membership_EVICTED, 0)
+		f.requireSuccess(rebuilder, finish)
+
+		epoch := f.sendWithDeposit(rebuilder).Epoch
+		f.rejoinGroup(skipped, 0)
+		f.requireRelease(skipped, activeKey, epoch, korvelv1.Error_UNSPECIFIED)
+		f.requireRelease(skipped, revokedKey, epoch, korvelv1.Error_NOT_FOUND)
 	})
 }
 
