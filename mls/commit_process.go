@@ -30,6 +30,7 @@ func (p *PublicGroup) evaluateCommit(config *Config, unwrap handshakeUnwrapper, 
 	if err := p.checkCompleteTree(); err != nil {
 		return nil, nil, err
 	}
+	commit.abridgement = message.abridgement
 	validate := func() (*commitOutcome, error) { return p.validateCommit(config, unwrap, commit, proposals) }
 	var outcome *commitOutcome
 	// The content of a PrivateMessage is not public, so its outcome is never shared.
@@ -44,7 +45,9 @@ func (p *PublicGroup) evaluateCommit(config *Config, unwrap handshakeUnwrapper, 
 // computeCommitKey identifies commit and its epoch. A verified membership tag is a
 // collision-resistant digest of both, so the commit need not be hashed again.
 func (p *PublicGroup) computeCommitKey(commit *authenticatedContent) cacheKey {
-	if commit.hasValidMembershipTag {
+	if commit.abridgement != nil {
+		return newCacheKey(p.confirmationTag, commit.marshalTBM(p.context), commit.abridgement.ConfirmedTranscriptHash)
+	} else if commit.hasValidMembershipTag {
 		return newCacheKey(p.confirmationTag, nil, commit.MembershipTag)
 	}
 	return newCacheKey(p.confirmationTag, commit.marshalTBM(p.context))
@@ -67,7 +70,7 @@ func (p *PublicGroup) validateCommit(config *Config, unwrap handshakeUnwrapper, 
 		return nil, err
 	}
 	if path := commit.Commit.Path; path != nil {
-		err = stage.applyUpdatePath(path)
+		err = stage.applyUpdatePath(path, commit.abridgement != nil)
 	} else {
 		err = stage.checkPathOptional()
 	}
@@ -152,10 +155,13 @@ func (g *Group) ProcessCommit(message *Message, options ProcessOptions) (*Group,
 		return nil, nil, err
 	}
 	defer commit.releaseBuffer()
-	if err := checkMembershipTag(message, commit); err != nil {
+	path := commit.Commit.Path
+	if commit.abridgement != nil {
+		path = commit.abridgement.expandPath(path, outcome, g.ownIndex)
+	} else if err := checkMembershipTag(message, commit); err != nil {
 		return nil, &outcome.summary, err
 	}
-	next, err := g.followCommit(commit.Commit.Path, outcome, options)
+	next, err := g.followCommit(path, outcome, options)
 	return next, &outcome.summary, err
 }
 

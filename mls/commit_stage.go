@@ -29,6 +29,7 @@ type CommitSummary struct {
 	Added, Removed, Updated []LeafChange
 	Proposals               []VerifiedProposal
 	AuthenticatedData       []byte
+	path                    []pathStep
 }
 
 // commitOutcome is everything about a commit that is the same for all members.
@@ -175,6 +176,10 @@ func (s *commitStage) collectReplacedLeaves() error {
 
 // finishTranscript completes the GroupContext from the signed commit.
 func (s *commitStage) finishTranscript(commit *authenticatedContent) {
-	s.next.context.ConfirmedTranscriptHash = commit.computeConfirmedTranscriptHash(s.editor.suite, s.previous.InterimTranscriptHash())
+	if commit.abridgement != nil {
+		s.next.context.ConfirmedTranscriptHash = bytes.Clone(commit.abridgement.ConfirmedTranscriptHash)
+	} else {
+		s.next.context.ConfirmedTranscriptHash = commit.computeConfirmedTranscriptHash(s.editor.suite, s.previous.InterimTranscriptHash())
+	}
 	s.summary.AuthenticatedData = bytes.Clone(commit.AuthenticatedData)
 }

@@ -124,6 +124,7 @@ type authenticatedContent struct {
 	// prefix is the protocol version, the wire format and the FramedContent.
 	prefix                []byte
 	hasValidMembershipTag bool
+	abridgement           *Abridgement
 }
 
 // contentPool recycles the buffers of authenticatedContent, each as large as its message.
@@ -192,6 +193,9 @@ func signContent(context *GroupContext, format wireFormat, content FramedContent
 const maxContentSize = wire.MaxVectorLength / 2
 
 func (a *authenticatedContent) verifySignature(config *Config, context *GroupContext, publicKey []byte) error {
+	if a.abridgement != nil {
+		return a.verifyAbridgedSignature(config, context, publicKey)
+	}
 	return config.verifySignature(context.Suite, publicKey, "FramedContentTBS", a.marshalTBS(context), a.Signature)
 }
 

@@ -117,6 +117,10 @@ func (g *testGroup) deliverCommit(committer int, result *CommitResult, options P
 	requireNoError(g.t, server.VerifyGroupInfo(g.info))
 	g.follower = requireValue(g.follower.ApplyDelta(requireValue(server.Tree().MarshalDelta(g.server.Tree()))))
 	g.server = server
+	var abridged *Message
+	if summary.HasPath && !summary.External && g.members[committer].OwnIndex() == summary.Committer {
+		abridged = (*Message).WithAbridgement(abridgeCommit(g.members[committer], result))
+	}
 	for i, member := range g.members {
 		if i == committer {
 			g.members[i] = result.Group
@@ -128,6 +132,11 @@ func (g *testGroup) deliverCommit(committer int, result *CommitResult, options P
 		}
 		g.members[i], _, err = member.ProcessCommit(message, options)
 		requireError(g.t, err, expectedErr)
+		if abridged != nil && err == nil {
+			next, _, err := member.ProcessCommit(abridged, options)
+			requireNoError(g.t, err)
+			requireEqualBytes(g.t, "state after the abridged commit", next.MarshalState(), g.members[i].MarshalState())
+		}
 	}
 	g.members = slices.DeleteFunc(g.members, func(member *Group) bool { return member == nil })
 }

@@ -19,6 +19,8 @@ type Message struct {
 	Welcome    *Welcome
 	GroupInfo  *GroupInfo
 	KeyPackage *KeyPackage
+	// abridgement is not encoded. See WithAbridgement.
+	abridgement *Abridgement
 }
 
 // PublicMessage is a signed, unencrypted message (RFC 9420 section 6.2).

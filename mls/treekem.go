@@ -42,6 +42,7 @@ func (s *commitStage) planPath(visitRecipient func(*treeNode)) error {
 		s.path = append(s.path, pathStep{level: level, recipients: recipients})
 		recipients = recipients[len(recipients):]
 	}
+	s.summary.path = s.path
 	return e.err
 }
 
@@ -60,7 +61,7 @@ func (s *commitStage) mergePath() (_ *pathContents, parentHash []byte) {
 }
 
 // applyUpdatePath validates a received path and merges it (RFC 9420 section 12.4.2).
-func (s *commitStage) applyUpdatePath(path *UpdatePath) error {
+func (s *commitStage) applyUpdatePath(path *UpdatePath, isAbridged bool) error {
 	if err := s.planPath(nil); err != nil {
 		return err
 	}
@@ -71,7 +72,7 @@ func (s *commitStage) applyUpdatePath(path *UpdatePath) error {
 		return err
 	}
 	for i, node := range path.Nodes {
-		if err := s.validatePathNode(node, len(s.path[i].recipients)); err != nil {
+		if err := s.validatePathNode(node, s.path[i].countCiphertexts(isAbridged)); err != nil {
 			return fmt.Errorf("update path node %d: %w", i, err)
 		}
 		s.path[i].publicKey = bytes.Clone(node.EncryptionKey)

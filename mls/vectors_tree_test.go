@@ -114,7 +114,7 @@ func TestVectorsTreeKEM(t *testing.T) {
 
 func checkUpdatePath(t *testing.T, members map[LeafIndex]*Group, sender *Group, path *UpdatePath, commitSecret []byte, getPathSecret func(LeafIndex) []byte) *Tree {
 	stage := requireValue(sender.public.stageProposals(sender.config, sender.ownSender(), nil))
-	requireNoError(t, stage.applyUpdatePath(path))
+	requireNoError(t, stage.applyUpdatePath(path, false))
 	requireNoError(t, stage.finishTree(true))
 	for index, member := range members {
 		if member == sender {

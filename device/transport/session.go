@@ -22,6 +22,8 @@ type Handler struct {
 	AccountUpdate func(*korvelv1.AccountUpdate)
 	// Ended reports that the service has refused the session permanently.
 	Ended func(error)
+	// AcceptsAbridgedCommits is AuthenticateRequest.accepts_abridged_commits.
+	AcceptsAbridgedCommits bool
 }
 
 // Session is one device's authenticated use of a Client. It is safe for concurrent use.
@@ -103,11 +105,12 @@ func (s *Session) reauthenticate(expected *connection, attemptCount int) {
 func (s *Session) buildAuthentication(conn *connection) *korvelv1.Request {
 	return &korvelv1.Request{SessionId: s.id, Body: &korvelv1.Request_Authenticate{
 		Authenticate: &korvelv1.AuthenticateRequest{
-			User:                 s.user,
-			DeviceKey:            s.getPublicKey(),
-			Signature:            ed25519.Sign(s.key, korvelv1.BuildAuthenticationMessage(conn.hello.Challenge, s.user)),
-			AcceptsHomeAddresses: len(s.client.config.Addresses) > 1 && s.client.countSessions() == 1,
-			ReadsDeposits:        true,
+			User:                   s.user,
+			DeviceKey:              s.getPublicKey(),
+			Signature:              ed25519.Sign(s.key, korvelv1.BuildAuthenticationMessage(conn.hello.Challenge, s.user)),
+			AcceptsHomeAddresses:   len(s.client.config.Addresses) > 1 && s.client.countSessions() == 1,
+			ReadsDeposits:          true,
+			AcceptsAbridgedCommits: s.handler.AcceptsAbridgedCommits,
 		},
 	}}
 }

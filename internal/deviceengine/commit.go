@@ -239,6 +239,9 @@ func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Confl
 		return nil, err
 	}
 	prepared := newCommitSubmission(committed, t.sequence, generation)
+	if prepared.request.GetCommit().AbridgedSignature, err = t.signAbridgedCommit(committed.CommitResult); err != nil {
+		return nil, err
+	}
 	prepared.baseSequence = t.sequence
 	prepared.heldProposals, prepared.request.GetCommit().CanPropose = held, plan.canPropose()
 	prepared.request.GetCommit().MembershipTags = listMembershipTags(options.References)

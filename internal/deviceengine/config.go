@@ -135,7 +135,7 @@ func (s *Shared) getCommitSlot(body []byte) *atomic.Pointer[parsedCommit] {
 		return nil
 	}
 	// A commit ends with a MAC, which is uniformly distributed.
-	return &s.parsedCommits[binary.BigEndian.Uint32(body[len(body)-4:])%parsedCommitCount]
+	return &s.parsedCommits[binary.LittleEndian.Uint32(body[len(body)-4:])%parsedCommitCount]
 }
 
 func (s *Shared) findParsedCommit(body []byte) *parsedCommit {

@@ -109,6 +109,8 @@ func (d *Device) Connect() {
 		GroupUpdate:   d.handleGroupUpdate,
 		AccountUpdate: d.account.handlePush,
 		Ended:         func(err error) { d.stop(translateError(err)) },
+
+		AcceptsAbridgedCommits: true,
 	})
 	d.connection.Store(c)
 }

@@ -93,6 +93,8 @@ type Observation struct {
 	Commit, EpochAuthenticator []byte
 	// Refresh reports that Commit raises the revocation count of this user's leaf.
 	Refresh, External bool
+	// IsAbridged reports that Commit lacks the path secrets of other members.
+	IsAbridged bool
 
 	// EpochID, OperationType and Generation are set with ObservedGeneration.
 	EpochID       []byte

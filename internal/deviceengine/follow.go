@@ -117,7 +117,9 @@ func (g *group) applyQueue(ctx context.Context) error {
 func (t *transaction) applyQueuedRecords(checkedHead uint64) error {
 	records := t.group.getApplicableRecords()
 	for _, record := range records[:min(len(records), maxTransactionRecords)] {
-		if err := t.applyRecord(record, record.Sequence <= checkedHead); err != nil || t.status != statusActive {
+		if err := t.applyRecord(record, record.Sequence <= checkedHead); errors.Is(err, errCommitAbridged) {
+			return nil
+		} else if err != nil || t.status != statusActive {
 			return err
 		}
 	}

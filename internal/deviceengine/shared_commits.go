@@ -38,7 +38,8 @@ func (s *Shared) SetSharedCommitCount(count int) {
 func (g *group) shareCommits(records []*korvelv1.Record) (isFirst bool) {
 	commits := g.device.config.Shared.commits.Load()
 	for _, record := range records {
-		if key := (recordKey{g.id, record.Sequence}); commits != nil && record.Kind == korvelv1.Record_COMMIT && !commits.records.Contains(key) {
+		isCompleteCommit := record.Kind == korvelv1.Record_COMMIT && record.Abridgement == nil
+		if key := (recordKey{g.id, record.Sequence}); commits != nil && isCompleteCommit && !commits.records.Contains(key) {
 			commits.records.Add(key, record)
 			isFirst = true
 		}

@@ -288,6 +288,9 @@ func (t *transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool
 		return err
 	case errors.Is(err, virtualclient.ErrUnknownEpoch) && !isAccountCurrent:
 		return errAccountBehind
+	case record.Abridgement != nil:
+		t.group.dequeueRecord(record)
+		return errCommitAbridged
 	}
 	t.followPublicCommit(t.mls.Public(), record, t.proposals)
 	switch {
@@ -319,7 +322,7 @@ func (t *transaction) processCommit(record *korvelv1.Record) (virtualclient.Proc
 	if err != nil {
 		return virtualclient.Processed{}, err
 	}
-	return d.keyring.ProcessCommit(t.mls, commit, proposals)
+	return d.keyring.ProcessCommit(t.mls, attachAbridgement(commit, record), proposals)
 }
 
 func parseMessages(bodies [][]byte) (messages []*mls.Message, err error) {
@@ -356,5 +359,6 @@ func (t *transaction) adoptCommit(record *korvelv1.Record, processed virtualclie
 	d.observe(Observation{
 		Kind: ObservedCommit, Group: t.group.id, Sequence: record.Sequence, Epoch: record.Epoch, Sender: record.User,
 		Commit: record.Body, EpochAuthenticator: next.EpochAuthenticator(), Refresh: isRefresh, External: processed.Summary.External,
+		IsAbridged: record.Abridgement != nil,
 	})
 }

@@ -282,6 +282,7 @@ func (c *connection) registerSession(s *clientSession, input *korvelv1.Authentic
 	c.sessionCount.Add(1)
 	s.subscriber = c.outbox.pushes.NewSubscriber(fanout.Identity{
 		Session: s, SessionID: s.id, User: s.User, DeviceKey: s.DeviceKey, NotificationsOnly: input.NotificationsOnly,
+		AcceptsAbridgedCommits: input.AcceptsAbridgedCommits,
 	})
 	g.sessions.AddSession(&s.Session)
 	c.sessions[s.id] = s

@@ -176,6 +176,9 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 		return nil, err
 	}
 	record.Body, admission.Command.LeafReferences = extractLeaves(record.Body, summary.Added, admission.Command.Tree)
+	if admission.Command.AbridgementPlan, err = planAbridgement(public, summary, h.request.AbridgedSignature); err != nil {
+		return nil, err
+	}
 	admission.Proposers = proposers
 	admission.addChanges(summary)
 	return admission, admission.addWelcome(h.request.Welcome)

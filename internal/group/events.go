@@ -39,6 +39,7 @@ func (b *EventBuffer) AddResult(result *Result) {
 func (e *Effects) fillEvent(event *servicepb.GroupEvent) {
 	first := e.Records[0]
 	event.Records, event.AddedUsers, event.RemovedUsers = e.Records, e.AddedUsers, e.RemovedUsers
+	event.AbridgementPlan = e.AbridgementPlan
 	if first.Kind != korvelv1.Record_COMMIT || len(e.AddedUsers)+len(e.RemovedUsers) > 0 {
 		return
 	}

@@ -69,6 +69,8 @@ type Effects struct {
 	RemovedUsers []string
 	// AddedUsers may read from Records[0] on.
 	AddedUsers []string
+	// AbridgementPlan is that of Records[0], or empty.
+	AbridgementPlan []byte
 	// Reports is the content of the new outbox row OutboxID or, if that is zero, answers a Resolve.
 	Reports  []*servicepb.MembershipReport
 	OutboxID uint64

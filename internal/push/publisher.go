@@ -15,9 +15,13 @@ import (
 )
 
 var (
-	fieldRecords       = wirefield.FindNumber(&servicepb.StreamEvent{}, "records")
-	fieldAccountUpdate = wirefield.FindNumber(&servicepb.StreamEvent{}, "account_update")
+	fieldRecords         = wirefield.FindNumber(&servicepb.StreamEvent{}, "records")
+	fieldAbridgementPlan = wirefield.FindNumber(&servicepb.StreamEvent{}, "abridgement_plan")
+	fieldAccountUpdate   = wirefield.FindNumber(&servicepb.StreamEvent{}, "account_update")
 )
+
+// maxAbridgedBytes exceeds the size of a commit in the largest blank tree.
+const maxAbridgedBytes = 512 << 10
 
 // Publisher holds the streams of a node's replicas. The zero value is ready for use.
 type Publisher struct {
@@ -84,12 +88,16 @@ func (e *eventEncoder) encodeGroupEvent(event *servicepb.GroupEvent, now time.Du
 	_, _ = header.MarshalToSizedBufferVT(e.header) // The generated encoders never fail.
 	for _, record := range event.Records {
 		size := record.SizeVT()
-		if len(e.body)+size > maxSegmentBytes {
+		// Only an event has the plan, and abridging saves most in the largest commits.
+		if len(e.body)+size > maxSegmentBytes && (record != first || len(event.AbridgementPlan) == 0 || size > maxAbridgedBytes) {
 			break // a gateway that needs the remaining records reads them in the bulk class
 		}
 		e.body = protowire.AppendVarint(protowire.AppendTag(e.body, fieldRecords, protowire.BytesType), uint64(size))
 		e.body = extendBuffer(e.body, size)
 		_, _ = record.MarshalToSizedBufferVT(e.body) // It fills the end of the buffer.
+	}
+	if len(e.body) > 0 && len(event.AbridgementPlan) > 0 {
+		e.body = wirefield.AppendMessage(e.body, fieldAbridgementPlan, event.AbridgementPlan, nil)
 	}
 	return logEvent{ComputeTopic(event.GroupId), len(event.AddedUsers) > 0, e.header, e.body, now}
 }

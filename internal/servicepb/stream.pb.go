@@ -438,7 +438,7 @@ type AbridgementPlan struct {
 	ConfirmedTranscriptHash []byte                 `protobuf:"bytes,2,opt,name=confirmed_transcript_hash,json=confirmedTranscriptHash,proto3" json:"confirmed_transcript_hash,omitempty"`
 	// The tree node to which each path secret is encrypted, in the commit's order.
 	RecipientNodes []uint32 `protobuf:"varint,3,rep,packed,name=recipient_nodes,json=recipientNodes,proto3" json:"recipient_nodes,omitempty"`
-	// For each leaf among those nodes, the push.Topic of its user's name.
+	// For each leaf among those nodes, the HashUser of its user.
 	LeafUsers     []uint32 `protobuf:"fixed32,4,rep,packed,name=leaf_users,json=leafUsers,proto3" json:"leaf_users,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

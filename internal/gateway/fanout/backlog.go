@@ -193,7 +193,7 @@ func (q *Queue) drainGroup(b *groupBacklog, now time.Duration) drainResult {
 			q.hub.cache.readRecords(b.id, after, func(result readResult) { q.finishRead(b, after, result) })
 			return groupNeedsRecords
 		}
-		estimatedBytes := max(len(next.encoded), min(len(next.encoded)*len(q.backlog.ready), maxDrainBytes))
+		estimatedBytes := max(next.estimatePushBytes(), min(next.estimatePushBytes()*len(q.backlog.ready), maxDrainBytes))
 		if !q.requestCredit(traffic.QueueCatchUp, estimatedBytes) {
 			return groupNeedsCredit
 		}
@@ -224,15 +224,15 @@ func (q *Queue) appendNotifications(b *groupBacklog, now time.Duration) (after u
 
 // appendMissedUpdate appends one copy of next for the sessions that lack it first.
 func (q *Queue) appendMissedUpdate(b *groupBacklog, next *update, now time.Duration) {
-	kept, recipientCount := b.ranges[:0], 0
+	kept := b.ranges[:0]
 	for _, r := range b.ranges {
 		switch s := r.subscriber; {
 		case r.after != next.after || r.after == r.last || !s.Session.IsServable(now): // P6
-		case s.prefersNotification(next) || r.call != nil && r.call.recordBytes.Add(-int64(len(next.encoded))) < 0:
+		case s.prefersNotification(next) || r.call != nil && r.call.recordBytes.Add(-int64(next.estimatePushBytes())) < 0:
 			r.after = r.last
 		default:
-			r.after, q.sessionIDs = next.head, appendSessionID(q.sessionIDs, s)
-			recipientCount++
+			r.after = next.head
+			q.addRecipient(s, next)
 			if r.after >= r.callSequence {
 				r.releaseCall()
 			}
@@ -243,7 +243,7 @@ func (q *Queue) appendMissedUpdate(b *groupBacklog, next *update, now time.Durat
 		kept = append(kept, r)
 	}
 	b.ranges = kept
-	q.appendUpdate(next, recipientCount)
+	q.appendUpdate(next)
 }
 
 // finishRead makes b ready again after the record cache has read the records that follow after.

@@ -73,7 +73,7 @@ func (l *lazyCommits) getPushedSequence(g *group, m *member) uint64 {
 func (l *lazyCommits) forgetGroup(g *group) {
 	if g.isHeld {
 		for _, held := range l.held[g].updates {
-			l.byteCount -= len(held.encoded)
+			l.byteCount -= held.estimateMemoryBytes()
 		}
 		g.isHeld = false
 		delete(l.held, g)
@@ -108,7 +108,7 @@ func (h *Hub) holdCommit(g *group, next *update, author string, now time.Duratio
 	if l.byteCount > h.config.CacheBytes {
 		next = &update{id: next.id, after: next.after, head: next.head}
 	}
-	l.holdCount, l.byteCount = l.holdCount+1, l.byteCount+len(next.encoded)
+	l.holdCount, l.byteCount = l.holdCount+1, l.byteCount+next.estimateMemoryBytes()
 	held := l.held[g]
 	held.updates, held.holdCount = append(held.updates, next), l.holdCount
 }
@@ -182,7 +182,7 @@ func (h *Hub) releaseCommits(g *group, held *heldCommits, now time.Duration) (by
 		h.stageLazyMember(&members[index], held)
 	}
 	for _, released := range held.updates {
-		byteCount += int64(len(released.encoded)) * int64(len(h.stagedQueues))
+		byteCount += int64(released.estimatePushBytes()) * int64(len(h.stagedQueues))
 		if released.encoded != nil {
 			h.cache.addUpdate(new(*released), now) // The expiry of the original's entry does not remove a copy.
 		}

@@ -67,9 +67,11 @@ type Queue struct {
 	accountBytes       int
 	// backlog is nil unless the connection is behind.
 	backlog *backlog
-	// drainedBytes and sessionIDs belong to the running Drain.
-	drainedBytes int
-	sessionIDs   []byte
+	// These belong to the running Drain. sessionIDs are the recipients of a complete record.
+	drainedBytes   int
+	recipientCount int64
+	sessionIDs     []byte
+	abridgedPush   *abridgedPush
 }
 
 // NewQueue returns the queue of connection. The caller must close it.
@@ -107,7 +109,7 @@ func (q *Queue) pushUpdates(subscribers []*Subscriber, updates []*update, now ti
 	q.deferExcessPushes(now)
 	q.addQueuedCount(int64(len(updates) * len(subscribers)))
 	for _, added := range updates {
-		q.liveBytes += len(added.encoded)
+		q.liveBytes += added.estimatePushBytes()
 		for _, s := range subscribers {
 			q.live = append(q.live, livePush{added, s, now})
 		}
@@ -144,7 +146,7 @@ func (s *Subscriber) prefersNotification(pushed *update) bool {
 		return false
 	}
 	return s.queue.subscriberCount.Load() == 1 && (s.NotificationsOnly || s.Session.IsRefreshing() &&
-		(len(pushed.encoded) > maxLiveRecordBytes || slices.Contains(pushed.refreshedUsers, s.User)))
+		(pushed.isBulkFor(s) || slices.Contains(pushed.refreshedUsers, s.User)))
 }
 
 func (q *Queue) addAccountUpdate(s *Subscriber, added *korvelv1.AccountUpdate, encoded []byte) {
@@ -209,7 +211,7 @@ func (q *Queue) drainLivePushes(now time.Duration) {
 		for count < len(remaining) && remaining[count].update == remaining[0].update {
 			count++
 		}
-		q.liveBytes -= len(remaining[0].update.encoded)
+		q.liveBytes -= remaining[0].update.estimatePushBytes()
 		q.appendLiveUpdate(remaining[:count], now)
 		clear(remaining[:count])
 		remaining = remaining[count:]
@@ -226,37 +228,59 @@ func (q *Queue) drainLivePushes(now time.Duration) {
 
 // appendLiveUpdate appends one copy of the update of pushes.
 func (q *Queue) appendLiveUpdate(pushes []livePush, now time.Duration) {
-	pushed, recipientCount := pushes[0].update, 0
-	isLive := pushed.encoded != nil && len(pushed.encoded) <= maxLiveRecordBytes
+	pushed := pushes[0].update
 	for _, push := range pushes {
-		switch s := push.subscriber; {
+		s := push.subscriber
+		isLive := pushed.encoded != nil && !pushed.isBulkFor(s)
+		switch {
 		case !isLive || !s.Session.IsServable(now) || !pushed.isImmediate && q.hasEarlierRange(s, pushed): // P6
 			q.deferPush(push)
 		case s.prefersNotification(pushed):
 			q.appendNotification(s, pushed.id, pushed.head)
 		default:
-			q.sessionIDs = appendSessionID(q.sessionIDs, s)
-			recipientCount++
+			q.addRecipient(s, pushed)
 		}
 	}
-	q.appendUpdate(pushed, recipientCount)
+	q.appendUpdate(pushed)
 }
 
-// appendUpdate appends pushed for the recipientCount sessions in sessionIDs, and empties that list.
-func (q *Queue) appendUpdate(pushed *update, recipientCount int) {
-	if recipientCount > 0 {
-		q.connection.AppendPush(fieldGroupUpdates, pushed.encoded, q.sessionIDs)
-		q.hub.metrics.writtenCount.Add(int64(recipientCount))
-		q.unwrittenCount -= int64(recipientCount)
-		pushed.span.End(false)
-		q.drainedBytes += len(pushed.encoded) + len(q.sessionIDs)
-		q.sessionIDs = q.sessionIDs[:0]
+// addRecipient makes s a recipient of the next appendUpdate.
+func (q *Queue) addRecipient(s *Subscriber, pushed *update) {
+	q.recipientCount++
+	if !pushed.abridged.isUsableBy(s) {
+		q.sessionIDs = appendSessionID(q.sessionIDs, s)
+		return
 	}
+	if q.abridgedPush == nil {
+		q.abridgedPush = abridgedPushPool.Get().(*abridgedPush)
+	}
+	q.abridgedPush.addRecipient(s, pushed.abridged)
+}
+
+// appendUpdate appends pushed once in each form that has a recipient.
+func (q *Queue) appendUpdate(pushed *update) {
+	if q.recipientCount == 0 {
+		return
+	}
+	if len(q.sessionIDs) > 0 {
+		q.appendGroupUpdate(pushed.encoded, q.sessionIDs)
+	}
+	if p := q.abridgedPush; p != nil {
+		q.appendGroupUpdate(p.encodeUpdate(pushed), p.sessionIDs)
+		p.releaseBuffers()
+	}
+	q.hub.metrics.writtenCount.Add(q.recipientCount)
+	q.unwrittenCount -= q.recipientCount
+	pushed.span.End(false)
+	q.sessionIDs, q.abridgedPush, q.recipientCount = q.sessionIDs[:0], nil, 0
+}
+
+func (q *Queue) appendGroupUpdate(encoded, sessionIDs []byte) {
+	q.connection.AppendPush(fieldGroupUpdates, encoded, sessionIDs)
+	q.drainedBytes += len(encoded) + len(sessionIDs)
 }
 
 func (q *Queue) appendNotification(s *Subscriber, id GroupID, head uint64) {
-	encoded := appendSessionID(appendNotification(nil, id, head), s)
-	q.connection.AppendPush(fieldGroupUpdates, encoded, nil)
+	q.appendGroupUpdate(appendNotification(nil, id, head), appendSessionID(nil, s))
 	q.hub.metrics.notifications.Inc()
-	q.drainedBytes += len(encoded)
 }

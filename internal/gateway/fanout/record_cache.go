@@ -85,12 +85,12 @@ func (c *recordCache) addUpdate(added *update, now time.Duration) {
 		c.removeOldest()
 	}
 	c.updates[recordKey{added.id, added.head}] = added
-	c.entries, c.byteCount = append(c.entries, cacheEntry{added, now}), c.byteCount+len(added.encoded)+updateOverheadBytes
+	c.entries, c.byteCount = append(c.entries, cacheEntry{added, now}), c.byteCount+added.estimateMemoryBytes()
 }
 
 func (c *recordCache) removeOldest() {
 	oldest := c.entries[0].update
-	c.entries[0], c.entries, c.byteCount = cacheEntry{}, c.entries[1:], c.byteCount-len(oldest.encoded)-updateOverheadBytes
+	c.entries[0], c.entries, c.byteCount = cacheEntry{}, c.entries[1:], c.byteCount-oldest.estimateMemoryBytes()
 	if key := (recordKey{oldest.id, oldest.head}); c.updates[key] == oldest {
 		delete(c.updates, key)
 	}

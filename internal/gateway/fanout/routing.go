@@ -62,6 +62,9 @@ func (h *Hub) routeRecord(g *group, event *servicepb.StreamEvent, index int, now
 	if index < len(event.Records) {
 		next = newRecordUpdate(g.id, g.head+1, event.Records[index])
 		next.isMessage, next.refreshedUsers = event.IsMessage, event.RefreshedUsers
+		if index == 0 {
+			next.abridged = abridgeCommit(event)
+		}
 		next.span = startPushSpan(event.Records[index])
 		h.cache.addUpdate(next, now)
 	}
@@ -77,7 +80,7 @@ func (h *Hub) routeRecord(g *group, event *servicepb.StreamEvent, index int, now
 			h.stageUser(h.index.getUser(m))
 		}
 	}
-	h.lazy.routedBytes += int64(len(next.encoded)) * int64(len(h.stagedQueues))
+	h.lazy.routedBytes += int64(next.estimatePushBytes()) * int64(len(h.stagedQueues))
 	h.pushToStaged(now, next)
 	g.head, g.lastRecordTime = next.head, now
 }

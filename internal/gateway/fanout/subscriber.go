@@ -25,8 +25,8 @@ type Identity struct {
 	SessionID uint32
 	User      string
 	DeviceKey []byte
-	// NotificationsOnly is AuthenticateRequest.notifications_only.
-	NotificationsOnly bool
+	// These are the fields of the AuthenticateRequest.
+	NotificationsOnly, AcceptsAbridgedCommits bool
 }
 
 // Subscriber is the push state of one session. It is safe for concurrent use.

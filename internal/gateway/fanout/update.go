@@ -29,8 +29,31 @@ type update struct {
 	refreshedUsers []string
 	// encoded is nil if the gateway lacks the records. record is its suffix.
 	encoded, record []byte
+	// abridged is nil unless the record is a commit that has an abridged form.
+	abridged *abridgedCommit
 	// span lasts from the arrival of a sampled record until its first push is written.
 	span *tracing.Span
+}
+
+// estimatePushBytes returns the size of u for most recipients.
+func (u *update) estimatePushBytes() int {
+	if u.abridged != nil {
+		return len(u.abridged.record)
+	}
+	return len(u.encoded)
+}
+
+// estimateMemoryBytes counts the parts of an abridged commit as a second copy.
+func (u *update) estimateMemoryBytes() int {
+	if u.abridged != nil {
+		return 2*len(u.encoded) + updateOverheadBytes
+	}
+	return len(u.encoded) + updateOverheadBytes
+}
+
+// isBulkFor reports whether the push of u to s is too large for anything but spare bandwidth.
+func (u *update) isBulkFor(s *Subscriber) bool {
+	return len(u.encoded) > maxLiveRecordBytes && (!u.abridged.isUsableBy(s) || u.estimatePushBytes() > maxLiveRecordBytes)
 }
 
 // newRecordUpdate returns the update of the encoded record at sequence.

@@ -99,8 +99,11 @@ func (c *checker) checkObservations() {
 		g, promise := c.groups[o.Group], getDurabilityPromise(o.Kind)
 		record := g.getRecord(o.Sequence)
 		isMessage := o.Kind == korvelv1.Record_MESSAGE
+		// An abridged commit has no digest. Its authenticator, which depends on the complete commit, must equal
+		// that of the devices that saw the digest, such as the author's.
+		isSameCommit := record.GetDigest() == o.Digest || o.Digest == 0 && record.GetEpoch()+1 == o.Epoch
 		switch {
-		case c.isViolated(promise, record != nil && record.Kind == o.Kind && (isMessage || record.Digest == o.Digest)):
+		case c.isViolated(promise, record != nil && record.Kind == o.Kind && (isMessage || isSameCommit)):
 			c.addViolation(promise, "group %d: device %d saw a %v at sequence %d that is not in the final log", o.Group, o.Device, o.Kind, o.Sequence)
 		case !isMessage:
 			if c.isViolated("P5", loadOrStore(g.authenticators, o.Epoch, o.Authenticator) == o.Authenticator) {

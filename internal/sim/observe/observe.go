@@ -92,10 +92,14 @@ func AttachSink(config *deviceengine.Config, sink Sink) {
 	config.Observe = func(o deviceengine.Observation) {
 		switch o.Kind {
 		case deviceengine.ObservedCommit:
-			sink.RecordView(history.View{
+			view := history.View{
 				Group: GetGroupKey(o.Group[:]), Sequence: o.Sequence, Kind: korvelv1.Record_COMMIT,
-				Digest: history.ComputeDigest(o.Commit), Epoch: o.Epoch + 1, Authenticator: history.ComputeDigest(o.EpochAuthenticator),
-			})
+				Epoch: o.Epoch + 1, Authenticator: history.ComputeDigest(o.EpochAuthenticator),
+			}
+			if !o.IsAbridged {
+				view.Digest = history.ComputeDigest(o.Commit)
+			}
+			sink.RecordView(view)
 		case deviceengine.ObservedGeneration:
 			sink.RecordGenerations(&history.Generations{Ratchet: computeRatchet(o.EpochID, uint32(o.OperationType)), First: o.Generation, Count: 1, Used: true})
 		}

@@ -1,0 +1,96 @@
+package fanout
+
+import (
+	"slices"
+	"sync"
+
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/wirefield"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+var (
+	fieldAbridgement     = wirefield.FindNumber(&korvelv1.Record{}, "abridgement")
+	fieldLeafCiphertexts = wirefield.FindNumber(&korvelv1.Abridgement{}, "leaf_ciphertexts")
+)
+
+// abridgedCommit is a commit split into the part that every member needs, and the path secrets that are
+// encrypted to single leaves. It is immutable. See journal/abridged-commits.md.
+type abridgedCommit struct {
+	// record is an encoded Record without its Abridgement, and abridgement is that without leaf_ciphertexts.
+	record, abridgement []byte
+	// leafUsers holds the servicepb.HashUser of the recipient of each of leafCiphertexts.
+	leafUsers       []uint32
+	leafCiphertexts [][]byte
+	// The author recognizes its commit by the bytes, and a removed user cannot verify the confirmation tag.
+	author       string
+	removedUsers []string
+}
+
+// abridgeCommit returns nil unless the first record of event can be abridged.
+func abridgeCommit(event *servicepb.StreamEvent) *abridgedCommit {
+	if len(event.AbridgementPlan) == 0 {
+		return nil
+	}
+	var plan servicepb.AbridgementPlan
+	var record korvelv1.Record
+	if plan.UnmarshalVT(event.AbridgementPlan) != nil || record.UnmarshalVT(event.Records[0]) != nil {
+		return nil
+	}
+	commit, err := mls.ParseMessage(record.Body)
+	if err != nil {
+		return nil
+	}
+	recipients := make([]mls.NodeIndex, len(plan.RecipientNodes))
+	for index, node := range plan.RecipientNodes {
+		recipients[index] = mls.NodeIndex(node)
+	}
+	commit, leafCiphertexts, err := mls.AbridgeCommit(commit, recipients, plan.Signature)
+	if err != nil || len(leafCiphertexts) != len(plan.LeafUsers) {
+		return nil
+	}
+	record.Body = commit.Marshal()
+	return &abridgedCommit{
+		record:      wirefield.EncodeMessage(&record),
+		abridgement: wirefield.EncodeMessage(&korvelv1.Abridgement{ConfirmedTranscriptHash: plan.ConfirmedTranscriptHash}),
+		leafUsers:   plan.LeafUsers, leafCiphertexts: leafCiphertexts, author: record.User, removedUsers: event.RemovedUsers,
+	}
+}
+
+// isUsableBy is false for a nil c.
+func (c *abridgedCommit) isUsableBy(s *Subscriber) bool {
+	return c != nil && s.AcceptsAbridgedCommits && s.User != c.author && !slices.Contains(c.removedUsers, s.User)
+}
+
+// abridgedPush collects the recipients of an abridged commit on one connection.
+type abridgedPush struct {
+	sessionIDs, leafCiphertexts []byte
+	// These buffers are reused by encodeUpdate.
+	abridgement, encoded []byte
+}
+
+var abridgedPushPool = sync.Pool{New: func() any { return &abridgedPush{} }}
+
+func (p *abridgedPush) addRecipient(s *Subscriber, commit *abridgedCommit) {
+	p.sessionIDs = appendSessionID(p.sessionIDs, s)
+	userHash := servicepb.HashUser(s.User)
+	for index, leafUser := range commit.leafUsers {
+		if leafUser == userHash {
+			p.leafCiphertexts = wirefield.AppendMessage(p.leafCiphertexts, fieldLeafCiphertexts, commit.leafCiphertexts[index], nil)
+		}
+	}
+}
+
+// encodeUpdate returns the GroupUpdate without session IDs. It is valid until releaseBuffers.
+func (p *abridgedPush) encodeUpdate(pushed *update) []byte {
+	p.abridgement = wirefield.AppendMessage(p.abridgement[:0], fieldAbridgement, pushed.abridged.abridgement, p.leafCiphertexts)
+	p.encoded = appendNotification(p.encoded[:0], pushed.id, pushed.head)
+	p.encoded = wirefield.AppendMessage(p.encoded, fieldRecords, pushed.abridged.record, p.abridgement)
+	return p.encoded
+}
+
+func (p *abridgedPush) releaseBuffers() {
+	p.sessionIDs, p.leafCiphertexts = p.sessionIDs[:0], p.leafCiphertexts[:0]
+	abridgedPushPool.Put(p)
+}

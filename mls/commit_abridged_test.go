@@ -1,0 +1,54 @@
+package mls
+
+import (
+	"testing"
+
+	"korvel.example/korvel/mls/ciphersuite"
+)
+
+func abridgeCommit(committer *Group, result *CommitResult) (*Message, Abridgement) {
+	signature := requireValue(committer.SignAbridgedCommit(result))
+	message, leafCiphertexts, err := AbridgeCommit(result.Message, result.Summary.ListPathRecipients(), signature)
+	return reparseMessage(requireValue(message, err)), Abridgement{result.Group.Context().ConfirmedTranscriptHash, leafCiphertexts}
+}
+
+func TestAbridgedCommitIsAuthenticated(t *testing.T) {
+	config := newTestConfig()
+	config.Cache = NewCache(1024)
+	g := newTestGroup(t, ciphersuite.Default(), config, 64)
+	result := requireValue(g.members[1].Commit(CommitOptions{Proposals: []*Proposal{NewRemoveProposal(9)}}))
+	for _, test := range []struct {
+		name     string
+		modify   func(*PublicMessage, *Abridgement)
+		expected error
+	}{
+		{"unmodified, which fills the cache", func(*PublicMessage, *Abridgement) {}, nil},
+		{"transcript hash", func(_ *PublicMessage, a *Abridgement) {
+			a.ConfirmedTranscriptHash = invertLastBit(a.ConfirmedTranscriptHash)
+		}, ErrSignature},
+		{"proposal", func(m *PublicMessage, _ *Abridgement) { m.Commit.Proposals[0].Proposal.Removed = 8 }, ErrSignature},
+		{"authenticated data", func(m *PublicMessage, _ *Abridgement) { m.AuthenticatedData = []byte{1} }, ErrSignature},
+		{"sender", func(m *PublicMessage, _ *Abridgement) { m.Sender.Index = 2 }, ErrSignature},
+		{"complete signature", func(m *PublicMessage, _ *Abridgement) { m.Signature = result.Message.Public.Signature }, ErrSignature},
+		{"no path", func(m *PublicMessage, _ *Abridgement) { m.Commit.Path = nil }, ErrInvalidCommit},
+		{"external sender", func(m *PublicMessage, _ *Abridgement) { m.Sender.Type = SenderNewMemberCommit }, ErrInvalidCommit},
+		{"confirmation tag", func(m *PublicMessage, _ *Abridgement) {
+			m.ConfirmationTag = invertLastBit(m.ConfirmationTag)
+		}, ErrConfirmationTag},
+		{"no ciphertext", func(_ *PublicMessage, a *Abridgement) { a.LeafCiphertexts = nil }, ErrDecrypt},
+		{"truncated ciphertext", func(_ *PublicMessage, a *Abridgement) { a.LeafCiphertexts = [][]byte{{0}, {0, 0, 0, 40, 32}} }, ErrDecrypt},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			message, abridgement := abridgeCommit(g.members[1], result)
+			if size, limit := len(message.Marshal()), len(result.Message.Marshal())/5; size > limit {
+				t.Errorf("the abridged commit has %d bytes, expected at most %d", size, limit)
+			}
+			test.modify(message.Public, &abridgement)
+			_, _, err := g.members[40].ProcessCommit(message.WithAbridgement(abridgement), ProcessOptions{})
+			requireError(t, err, test.expected)
+		})
+	}
+	message, _ := abridgeCommit(g.members[1], result)
+	_, _, err := g.server.ProcessCommit(message, nil)
+	requireError(t, err, ErrSignature)
+}
