@@ -170,6 +170,6 @@ func BenchmarkServer(b *testing.B) {
 		})
 		mustSucceed(node.Restart())
 		mustSucceed(f.Cluster.WaitHealthy(f.ctx))
-		b.ReportMetric(float64(mustGet(node.GetUsage()).DiskBytes)/1e6, "disk-MB")
+		b.ReportMetric(float64(mustGet(node.MeasureDiskBytes()))/1e6, "disk-MB")
 	})
 }

@@ -114,13 +114,14 @@ func TestFaultsTakeEffectAndHeal(t *testing.T) {
 	if leader.EraseDisk() == nil {
 		t.Fatal("EraseDisk accepted a running node")
 	}
-	before, err := leader.GetUsage()
-	requireNoError(t, err, cluster.WaitHealthy(ctx))
+	requireNoError(t, cluster.WaitHealthy(ctx))
 	for _, replaceDisk := range []func() error{leader.RestoreDisk, leader.EraseDisk} {
 		requireNoError(t, leader.Kill(), replaceDisk(), leader.Restart(), cluster.WaitHealthy(ctx))
 	}
-	after, err := leader.GetUsage()
-	if err != nil || after.CPUTime <= before.CPUTime || after.RSSBytes == 0 || after.PeakRSSBytes < before.RSSBytes || after.DiskBytes == 0 {
-		t.Errorf("usage went from %+v to %+v, %v", before, after, err)
+	usage, usageErr := leader.GetUsage()
+	diskBytes, diskErr := leader.MeasureDiskBytes()
+	requireNoError(t, usageErr, diskErr)
+	if usage.CPUTime == 0 || usage.PeakRSSBytes == 0 || diskBytes == 0 {
+		t.Errorf("usage is %+v with %d bytes on disk, expected positive values", usage, diskBytes)
 	}
 }

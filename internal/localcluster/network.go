@@ -3,22 +3,17 @@ package localcluster
 import (
 	"context"
 	"errors"
-	"io"
 	"net/rpc"
 	"os"
 	"os/exec"
 	"slices"
 
 	"korvel.example/korvel/internal/localcluster/network"
+	"korvel.example/korvel/internal/piperpc"
 )
 
 // emulatorVariable is set in the environment of the network emulator's process.
 const emulatorVariable = "KORVEL_LOCAL_NETWORK"
-
-type pipePair struct {
-	io.Reader
-	io.WriteCloser
-}
 
 // emulatorProcess runs a network.Emulator apart from the calling process, whose load would otherwise
 // delay all traffic.
@@ -29,12 +24,7 @@ type emulatorProcess struct {
 
 // serveEmulator returns when the parent process exits.
 func serveEmulator() error {
-	server := rpc.NewServer()
-	err := server.Register(network.NewEmulator(context.Background()))
-	if err == nil {
-		server.ServeConn(pipePair{os.Stdin, os.Stdout})
-	}
-	return err
+	return piperpc.ServeRequests(network.NewEmulator(context.Background()), os.Stdin)
 }
 
 func (c *Cluster) startEmulator() error {
@@ -43,16 +33,11 @@ func (c *Cluster) startEmulator() error {
 	}
 	command := exec.Command(c.options.Executable, "network-emulator")
 	command.Env, command.Stderr = append(os.Environ(), emulatorVariable+"=1"), os.Stderr
-	input, inputErr := command.StdinPipe()
-	output, outputErr := command.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr); err != nil {
-		return err
+	client, err := piperpc.StartServer(command, startChild)
+	if err == nil {
+		c.emulator = &emulatorProcess{command, client}
 	}
-	if err := startChild(command); err != nil {
-		return err
-	}
-	c.emulator = &emulatorProcess{command, rpc.NewClient(pipePair{output, input})}
-	return nil
+	return err
 }
 
 func (p *emulatorProcess) callMethod(method string, arguments, reply any) error {

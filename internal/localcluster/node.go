@@ -36,8 +36,6 @@ type Node struct {
 	process  *childProcess // nil while stopped
 	isPaused bool
 	isClosed bool
-	// pastUsage holds the CPU time of earlier processes and the highest RSS seen.
-	pastUsage Usage
 }
 
 // appendNode assigns the next ID, its paths, and its earlier or new addresses.

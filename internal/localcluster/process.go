@@ -135,7 +135,6 @@ func (n *Node) endProcess(signal os.Signal) error {
 	if p == nil {
 		return nil
 	}
-	_, _ = n.sampleProcess() // records the peak RSS
 	p.isExitExpected.Store(true)
 	_ = p.command.Process.Signal(signal) // fails if the process has exited
 	if n.isPaused && signal != os.Kill {
@@ -143,7 +142,6 @@ func (n *Node) endProcess(signal os.Signal) error {
 	}
 	defer time.AfterFunc(stopTimeout, func() { _ = p.command.Process.Kill() }).Stop()
 	<-p.exited
-	n.pastUsage.CPUTime += p.command.ProcessState.UserTime() + p.command.ProcessState.SystemTime()
 	n.process = nil
 	return p.exitError
 }

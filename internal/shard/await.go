@@ -10,12 +10,7 @@ import (
 
 // SleepContext reports whether ctx is still active after duration.
 func SleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-backoff.StartTimer(duration):
-		return true
-	}
+	return backoff.Sleep(ctx, duration) == nil
 }
 
 // AwaitCallback calls start and blocks until its callback runs. If ctx ends

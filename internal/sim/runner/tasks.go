@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/deviceengine"
 )
 
@@ -87,17 +88,11 @@ func (w *worker) retryCall(ctx context.Context, call func() error) error {
 
 // sleepUntil waits for deadline and reports whether ctx is still live.
 func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	if remaining := time.Until(deadline); remaining > 0 {
-		select {
-		case <-time.After(remaining):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
+	return sleepFor(ctx, time.Until(deadline))
 }
 
 func sleepFor(ctx context.Context, duration time.Duration) bool {
-	return sleepUntil(ctx, time.Now().Add(duration))
+	return backoff.Sleep(ctx, duration) == nil
 }
 
 // waitForClose waits until signal is closed and reports whether ctx is still live.

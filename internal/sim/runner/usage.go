@@ -67,6 +67,10 @@ func (w *worker) measureNode(ctx context.Context, nodeIndex int) {
 	defer a.close()
 	var usage nodeUsage
 	sampleNode := func() {
+		if w.cluster != nil {
+			local, _ := w.cluster.Nodes()[nodeIndex].GetUsage() // It is zero after an error.
+			usage.peakRSSBytes = max(usage.peakRSSBytes, float64(local.PeakRSSBytes))
+		}
 		// A node that is unreachable has a fault. Its next sample covers the interval.
 		if sample, err := attemptAsAdministrator(context.WithoutCancel(ctx), a, getNodeMetrics); err == nil {
 			usage.addSample(sample.Values)
@@ -80,9 +84,8 @@ func (w *worker) measureNode(ctx context.Context, nodeIndex int) {
 	sampleNode()
 	seconds := min(time.Since(start), w.metrics.duration).Seconds()
 	if w.cluster != nil {
-		// The operating system knows the exact peak, and the size of all files.
-		local, _ := w.cluster.Nodes()[nodeIndex].GetUsage()
-		usage.peakRSSBytes, usage.diskBytes = float64(local.PeakRSSBytes), float64(local.DiskBytes)
+		diskBytes, _ := w.cluster.Nodes()[nodeIndex].MeasureDiskBytes() // This includes the write-ahead log.
+		usage.diskBytes = float64(diskBytes)
 	}
 	w.metrics.addToCounter(report.CounterServerCores, usage.cpuSeconds/seconds)
 	w.metrics.addToCounter(report.CounterServerSendRate, usage.sentBytes/seconds)

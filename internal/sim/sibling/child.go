@@ -10,7 +10,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"net/rpc"
 	"os"
 	"runtime"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/piperpc"
 	"korvel.example/korvel/internal/profile"
 	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/internal/sim/history"
@@ -70,11 +70,6 @@ func (q entryQueue) writeEntries(output io.Writer) error {
 	return buffer.Flush()
 }
 
-type pipePair struct {
-	io.Reader
-	io.WriteCloser
-}
-
 // RunIfRequested serves as a sibling and exits, if Start started this process. Call it first in main.
 // The sibling exits when its standard input closes, and therefore when its parent dies.
 func RunIfRequested() {
@@ -92,7 +87,7 @@ func RunIfRequested() {
 	written := make(chan error)
 	go func() { written <- s.entries.writeEntries(os.NewFile(entryDescriptor, "entries")) }()
 	go func() {
-		if err := s.serveRequests(pipePair{requests, os.Stdout}); err != nil {
+		if err := s.serveRequests(requests); err != nil {
 			written <- err
 		}
 		s.entries <- entry{}
@@ -115,13 +110,9 @@ type Service struct {
 	stopConsumer func() error
 }
 
-func (s *Service) serveRequests(connection io.ReadWriteCloser) error {
-	if err := rpc.Register(s); err != nil {
+func (s *Service) serveRequests(requests io.Reader) error {
+	if err := piperpc.ServeRequests(s, requests); err != nil || s.device == nil {
 		return err
-	}
-	rpc.ServeConn(connection)
-	if s.device == nil {
-		return nil
 	}
 	s.device.Disconnect()
 	return errors.Join(s.stopConsumer(), s.device.Close(), s.store.Close())

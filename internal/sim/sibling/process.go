@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/piperpc"
 	"korvel.example/korvel/internal/priority"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
@@ -52,17 +53,14 @@ func Start(ctx context.Context, config Config, logFile *os.File, sink observe.Si
 		command.Env = append(command.Env, buildPortableEnvironment()...)
 	}
 	command.Stderr, command.ExtraFiles = logFile, []*os.File{entryWriter}
-	input, inputErr := command.StdinPipe()
-	output, outputErr := command.StdoutPipe()
 	p := &Process{command: command, exited: make(chan struct{}), uptime: &history.Interval{Start: history.GetTime()}}
-	if err = errors.Join(inputErr, outputErr); err == nil {
-		err = priority.StartCommandWithTimerSlack(command, timerSlack)
-	}
+	p.client, err = piperpc.StartServer(command, func(command *exec.Cmd) error {
+		return priority.StartCommandWithTimerSlack(command, timerSlack)
+	})
 	entryWriter.Close()
 	if err != nil {
 		return nil, errors.Join(err, entryReader.Close())
 	}
-	p.client = rpc.NewClient(pipePair{output, input})
 	go p.readEntries(entryReader, sink, handleStatus)
 	if _, err := callService[bool](ctx, p, "OpenDevice", config); err != nil {
 		return nil, errors.Join(err, p.Kill())

@@ -1,0 +1,39 @@
+// Package piperpc runs net/rpc over the standard input and output of a child process.
+package piperpc
+
+import (
+	"errors"
+	"io"
+	"net/rpc"
+	"os"
+	"os/exec"
+)
+
+type pipePair struct {
+	io.Reader
+	io.WriteCloser
+}
+
+// StartServer passes command to startCommand, and returns the client of its ServeRequests. Closing the
+// client closes the command's standard input.
+func StartServer(command *exec.Cmd, startCommand func(*exec.Cmd) error) (*rpc.Client, error) {
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr); err != nil {
+		return nil, err
+	}
+	if err := startCommand(command); err != nil {
+		return nil, err
+	}
+	return rpc.NewClient(pipePair{output, input}), nil
+}
+
+// ServeRequests calls the methods of receiver until requests ends, and replies on standard output.
+func ServeRequests(receiver any, requests io.Reader) error {
+	server := rpc.NewServer()
+	err := server.Register(receiver)
+	if err == nil {
+		server.ServeConn(pipePair{requests, os.Stdout})
+	}
+	return err
+}
