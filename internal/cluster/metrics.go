@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"korvel.example/korvel/internal/cluster/slowness"
 	"korvel.example/korvel/internal/traffic"
 )
 
@@ -24,7 +25,10 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit("peer_writes_total", "Coalesced writes to other nodes.", float64(transport.WriteCount))
 	emit("peer_sent_bytes_total", "Bytes sent to other nodes.", float64(transport.SentBytes))
 	emit("pacing_period_seconds", "Period at which the node batches its work; 0 under light load.", n.Pacer().GetPeriod().Seconds())
-	emit("load_state", "2 while work leaves the node because it is slow, 1 while it takes no new work.", float64(n.GetLoadState()))
+	toGauge := map[bool]float64{true: 1}
+	for resource, isSlow := range n.speed.verdict.Load().IsSlow {
+		emit("slow_"+slowness.Resource(resource).String(), "1 while the node takes no work because this resource is slow.", toGauge[isSlow])
+	}
 	link := n.GetLink().GetStatistics()
 	emit("link_window_bytes", "Limit of the ordinary bytes in flight on the node's network link.", float64(link.WindowBytes))
 	for queue := range traffic.QueueCount {
@@ -34,7 +38,7 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	if n.host == nil {
 		return
 	}
-	host, toGauge := n.host.GetStatistics(), map[bool]float64{true: 1}
+	host := n.host.GetStatistics()
 	emit("shard_disk_full", "1 if free disk space is below the minimum.", toGauge[host.IsDiskFull])
 	emit("store_damaged", "1 if a file is damaged and the node is waiting to stop.", toGauge[host.IsDamaged])
 	emit("store_scrub_passes_total", "Completed verifications of all data files.", float64(host.ScrubPassCount))

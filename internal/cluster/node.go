@@ -31,6 +31,7 @@ const (
 	methodFindLeader
 	methodDiscover
 	methodRecoverUnsafely
+	methodGetSpeeds
 )
 
 const (
@@ -49,7 +50,7 @@ type Node struct {
 	host       *rafthost.Host // nil on a gateway-only node
 	failure    chan error
 	closeOnce  func() error
-	loadState  atomic.Int32     // a traffic.LoadState
+	speed      *speedMonitor
 	meter      utilizationMeter // belongs to runMembership
 	// initialReplicaID is this node's Raft ID if the cluster is created now. It
 	// is never stored beforehand, so no restored disk can claim it again (I8).
@@ -80,7 +81,8 @@ func Start(config Config) (*Node, error) {
 	n.registerHandlers()
 	n.transport.StartAccepting(config.Listener)
 	n.goroutines.Go(n.runMembership)
-	n.goroutines.Go(n.monitorLoad)
+	n.goroutines.Go(n.speed.runChecks)
+	n.goroutines.Go(func() { n.speed.stalls.Run(n.ctx) })
 	return n, nil
 }
 
@@ -89,7 +91,7 @@ func newNode(config Config) *Node {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.closeOnce = sync.OnceValue(n.shutDown)
 	n.transport = peer.NewTransport(peer.Config{NodeID: config.NodeID, AdvertiseAddress: config.AdvertiseAddress, TLS: config.TLS, ResolveAddress: n.resolveAddress, Logger: config.Logger})
-	n.router = newRouter(n)
+	n.router, n.speed = newRouter(n), newSpeedMonitor(n)
 	n.goroutines.Go(n.router.monitorCalls)
 	return n
 }
@@ -123,6 +125,7 @@ func (n *Node) openStorage() (err error) {
 
 func (n *Node) registerHandlers() {
 	n.transport.RegisterHandler(methodDiscover, n.handleDiscover)
+	n.transport.RegisterHandler(methodGetSpeeds, n.speed.handleGetSpeeds)
 	if n.host != nil {
 		n.transport.RegisterHandler(methodShardRequest, n.router.handleShardRequest)
 		n.transport.RegisterHandler(methodFindLeader, n.router.handleFindLeader)
@@ -156,6 +159,11 @@ func (n *Node) IsIsolated() bool { return n.transport.IsIsolated() }
 
 // GetLink returns the budget of everything that the node sends.
 func (n *Node) GetLink() *traffic.Link { return n.transport.GetLink() }
+
+// ExchangePushLag is peer.Transport.ExchangePushLag.
+func (n *Node) ExchangePushLag(lag time.Duration) time.Duration {
+	return n.transport.ExchangePushLag(lag)
+}
 
 // Pacer returns the pacer that batches the node's work.
 func (n *Node) Pacer() *pacing.Pacer { return n.transport.Pacer() }

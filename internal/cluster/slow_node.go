@@ -1,138 +1,122 @@
 package cluster
 
 import (
+	"encoding/binary"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/cluster/slowness"
 	"korvel.example/korvel/internal/peer"
+	"korvel.example/korvel/internal/resourceusage"
 	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
 	"korvel.example/korvel/internal/traffic"
 )
 
 const (
-	loadCheckInterval = 250 * time.Millisecond
-	// A node is an outlier if its queue delay exceeds minOutlierDelay and outlierFactor times its peers'.
-	minOutlierDelay = 50 * time.Millisecond
-	outlierFactor   = 4
-	// pushWaitDivisor discounts the wait of pushes, which any large fan-out causes.
-	pushWaitDivisor = 8
-	// Work leaves once the checks that found an outlier outnumber the others by minOutlierScore.
-	minOutlierScore = 6
-	// recoveryCheckCount is how long a node then takes no new work, because an idle node looks healthy.
-	recoveryCheckCount = int(time.Minute / loadCheckInterval)
+	maxComparedPeers = 4
+	maxPeerSpeedsAge = 2 * time.Second
 )
 
-// outlierDetector decides whether this node is slow. A node whose peers are overloaded too keeps its
-// work, because moving it would only add to theirs. See journal/slow-nodes.md.
-type outlierDetector struct {
-	score, remainingCheckCount int
+// speedMonitor gives a slowness.Detector its inputs, and moves the leaderships of a slow node.
+type speedMonitor struct {
+	node       *Node
+	stalls     resourceusage.StallMeter
+	verdict    atomic.Pointer[slowness.Verdict]
+	peerSpeeds sync.Map // shard.NodeID to peerSpeeds
 }
 
-// loadSample is one check's view of this node and its peers.
-type loadSample struct {
-	own        peer.Load
-	isLinkFull bool
-	peers      []peer.Load
+type peerSpeeds struct {
+	speeds    slowness.Speeds
+	replyTime time.Duration
 }
 
-func (s loadSample) compareWithPeers() (hasSpareCapacity, isOutlier bool) {
-	var delays []time.Duration
-	var byteCounts []int64
-	for _, load := range s.peers {
-		// An idle gateway-only node cannot take a leadership.
-		if load.HasReplicas || !s.own.HasReplicas {
-			delays, byteCounts = append(delays, load.QueueDelay), append(byteCounts, load.SentBytes)
+func newSpeedMonitor(node *Node) *speedMonitor {
+	m := &speedMonitor{node: node}
+	m.verdict.Store(new(slowness.Verdict))
+	return m
+}
+
+// IsSlowForClients reports whether the node's clients should move. A gateway does not use the disk.
+func (n *Node) IsSlowForClients() bool {
+	isSlow := n.speed.verdict.Load().IsSlow
+	return isSlow[slowness.Link] || isSlow[slowness.Processor]
+}
+
+func (m *speedMonitor) runChecks() {
+	var detector slowness.Detector
+	for previous := m.takeSample(); shard.SleepContext(m.node.ctx, slowness.CheckInterval); {
+		current := m.takeSample()
+		usage := slowness.ComputeUsage(previous, current)
+		var peers []slowness.Speeds
+		if usage.HasBusyResource() {
+			peers = m.pollPeers()
 		}
-	}
-	if len(delays) < 2 {
-		return false, false // a delay cannot be attributed to either side
-	}
-	slices.Sort(delays)
-	slices.Sort(byteCounts)
-	peerDelay, peerBytes := delays[len(delays)/2], byteCounts[len(byteCounts)/2]
-	// A node that sends much more than the others, or about as much on a full link, is busy and not slow.
-	isBusy := 2*s.own.SentBytes > 3*peerBytes || s.isLinkFull && 2*s.own.SentBytes >= peerBytes
-	hasSpareCapacity = peerDelay < minOutlierDelay
-	return hasSpareCapacity, hasSpareCapacity && !isBusy && s.own.QueueDelay > max(minOutlierDelay, outlierFactor*peerDelay)
-}
-
-func (d *outlierDetector) checkLoad(sample loadSample) traffic.LoadState {
-	hasSpareCapacity, isOutlier := sample.compareWithPeers()
-	switch {
-	case isOutlier:
-		d.score = min(d.score+1, minOutlierScore)
-	case hasSpareCapacity:
-		d.score, d.remainingCheckCount = max(d.score-1, 0), max(d.remainingCheckCount-1, 0)
-	default:
-		d.score, d.remainingCheckCount = max(d.score-1, 0), d.remainingCheckCount*15/16
-	}
-	switch {
-	case d.score == minOutlierScore:
-		d.remainingCheckCount = recoveryCheckCount
-		return traffic.LoadShedding
-	case d.remainingCheckCount > 0:
-		return traffic.LoadRecovering
-	}
-	return traffic.LoadNormal
-}
-
-// GetLoadState returns whether the node's work should move to other nodes.
-func (n *Node) GetLoadState() traffic.LoadState { return traffic.LoadState(n.loadState.Load()) }
-
-// ExchangePushLag is peer.Transport.ExchangePushLag.
-func (n *Node) ExchangePushLag(lag time.Duration) time.Duration {
-	return n.transport.ExchangePushLag(lag)
-}
-
-func (n *Node) monitorLoad() {
-	var detector outlierDetector
-	var meter loadMeter
-	for shard.SleepContext(n.ctx, loadCheckInterval) {
-		sample := meter.measureLoad(n)
-		state := detector.checkLoad(sample)
-		wasNormal := traffic.LoadState(n.loadState.Swap(int32(state))) == traffic.LoadNormal
-		if wasNormal && state == traffic.LoadShedding {
-			n.config.Logger.Warn("the node is slower than its peers and moves work to them", "queue_delay", sample.own.QueueDelay.String())
-		}
-		if n.host != nil {
-			n.host.SetSlow(state != traffic.LoadNormal)
-		}
+		m.publishVerdict(detector.CheckUsage(usage, peers))
+		previous = current
 	}
 }
 
-// loadMeter holds a node's counters at the previous check.
-type loadMeter struct {
-	host         rafthost.Statistics
-	grantedBytes int64
-	reported     peer.Load
-}
-
-func (m *loadMeter) measureLoad(n *Node) (sample loadSample) {
-	const smoothingDivisor = 8
-	sample.own.HasReplicas, m.reported.HasReplicas = n.host != nil, n.host != nil
-	link := n.GetLink().GetStatistics()
-	sample.peers, sample.own.QueueDelay = n.transport.ExchangeLoad(m.reported)
-	linkDelay := max(link.WaitDurations[traffic.QueuePeer], link.WaitDurations[traffic.QueuePush]/pushWaitDivisor)
-	sample.own.QueueDelay = max(sample.own.QueueDelay, linkDelay)
-	if n.host != nil {
-		host := n.host.GetStatistics()
-		sample.own.QueueDelay, m.host = max(sample.own.QueueDelay, computeDiskDelay(m.host, host)), host
+func (m *speedMonitor) takeSample() slowness.Sample {
+	link := m.node.GetLink().GetStatistics()
+	sample := slowness.Sample{
+		Time: traffic.ReadClock(), LinkWaitDuration: link.TotalWaitDuration,
+		SentBytes:   link.GrantedBytes + int64(m.node.transport.GetStatistics().UnlimitedBytes),
+		RunDuration: resourceusage.ReadRunDuration(), StallDuration: m.stalls.GetStallDuration(),
+		CoreCount: runtime.GOMAXPROCS(0), CalibrationDuration: resourceusage.TimeCalibration(),
 	}
-	sample.own.SentBytes, m.grantedBytes = link.GrantedBytes-m.grantedBytes, link.GrantedBytes
-	sample.isLinkFull = slices.Max(link.WaitDurations[:]) > 0
-	// A full link has no spare capacity, however short its queues are.
-	reportedDelay := min(sample.own.QueueDelay, 2*minOutlierDelay)
-	if link.WaitDurations[traffic.QueuePush] > 0 {
-		reportedDelay = 2 * minOutlierDelay
+	if m.node.host != nil {
+		host := m.node.host.GetStatistics()
+		sample.SyncCount, sample.SyncDuration = host.LogSyncCount, host.LogSyncDuration
 	}
-	m.reported.QueueDelay += (reportedDelay - m.reported.QueueDelay) / smoothingDivisor
-	m.reported.SentBytes += (sample.own.SentBytes - m.reported.SentBytes) / smoothingDivisor
 	return sample
 }
 
-func computeDiskDelay(previous, current rafthost.Statistics) time.Duration {
-	syncCount := max(1, current.LogSyncCount-previous.LogSyncCount)
-	meanSyncDuration := (current.LogSyncDuration - previous.LogSyncDuration) / time.Duration(syncCount)
-	return max(meanSyncDuration, current.CongestedDuration-previous.CongestedDuration)
+func (m *speedMonitor) publishVerdict(verdict slowness.Verdict) {
+	previous := m.verdict.Swap(&verdict)
+	for resource := range slowness.ResourceCount {
+		if verdict.IsSlow[resource] && !previous.IsSlow[resource] {
+			m.node.config.Logger.Warn("the node is slower than its peers and moves work to them", "resource", resource.String())
+		}
+	}
+	if m.node.host != nil {
+		m.node.host.SetSlow(verdict.HasSlowResource())
+	}
+}
+
+// pollPeers requests the speeds of the node's peers, and returns their recent replies to earlier requests.
+func (m *speedMonitor) pollPeers() (peers []slowness.Speeds) {
+	topology := m.node.topology.Load()
+	if topology == nil {
+		return nil
+	}
+	for _, id := range topology.listComparedPeers(m.node.config.NodeID) {
+		m.node.transport.Call(id, peer.LaneControl, peer.Message{Method: methodGetSpeeds}, func(payload []byte, _ error) {
+			reply := peerSpeeds{replyTime: traffic.ReadClock()}
+			if _, err := binary.Decode(payload, binary.LittleEndian, &reply.speeds); err == nil {
+				m.peerSpeeds.Store(id, reply)
+			}
+		})
+		value, _ := m.peerSpeeds.Load(id)
+		if reply, found := value.(peerSpeeds); found && traffic.ReadClock()-reply.replyTime < maxPeerSpeedsAge {
+			peers = append(peers, reply.speeds)
+		}
+	}
+	return peers
+}
+
+func (m *speedMonitor) handleGetSpeeds(_ shard.NodeID, _ peer.Message, reply peer.ReplyFunc) {
+	reply(binary.Append(nil, binary.LittleEndian, m.verdict.Load().Speeds))
+}
+
+// listComparedPeers returns the nodes that follow local in cyclic order of IDs and have its role, because
+// only those can take its work and are likely to have the same hardware.
+func (t *Topology) listComparedPeers(local shard.NodeID) []shard.NodeID {
+	ids := slices.DeleteFunc(t.listNodeIDs(), func(id shard.NodeID) bool {
+		return id == local || t.Nodes[id].GatewayOnly != t.Nodes[local].GatewayOnly
+	})
+	index, _ := slices.BinarySearch(ids, local)
+	return slices.Concat(ids[index:], ids[:index])[:min(len(ids), maxComparedPeers)]
 }

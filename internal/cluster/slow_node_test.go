@@ -1,43 +1,44 @@
 package cluster
 
 import (
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/peer"
-	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/shard"
 )
 
-func TestOnlyALastingOutlierShedsWork(t *testing.T) {
-	fast, busy := peer.Load{QueueDelay: time.Millisecond, SentBytes: 100}, peer.Load{QueueDelay: time.Second, SentBytes: 120}
-	slow := peer.Load{QueueDelay: time.Second, SentBytes: 10}
-	slowReplica := peer.Load{QueueDelay: time.Second, SentBytes: 10, HasReplicas: true}
-	idlePeers, busyPeers := []peer.Load{fast, fast, busy}, []peer.Load{fast, busy, busy}
-	var detector outlierDetector
-	for _, step := range []struct {
-		name       string
-		checkCount int
-		own        peer.Load
-		peers      []peer.Load
-		expected   traffic.LoadState
-	}{
-		{"data node among idle gateways", 100, slowReplica, []peer.Load{fast, fast, fast, slowReplica, slowReplica}, traffic.LoadNormal},
-		{"busiest node", 100, busy, idlePeers, traffic.LoadNormal},
-		{"overloaded cluster", 100, slow, busyPeers, traffic.LoadNormal},
-		{"one peer", 100, slow, idlePeers[:1], traffic.LoadNormal},
-		{"burst", minOutlierScore - 1, slow, idlePeers, traffic.LoadNormal},
-		{"slow node", 1, slow, idlePeers, traffic.LoadShedding},
-		{"relieved node", recoveryCheckCount - 1, fast, idlePeers, traffic.LoadRecovering},
-		{"recovered node", 1, fast, idlePeers, traffic.LoadNormal},
-		{"slow again", minOutlierScore, slow, idlePeers, traffic.LoadShedding},
-		{"peers need its capacity", 60, fast, busyPeers, traffic.LoadNormal},
-	} {
-		var state traffic.LoadState
-		for range step.checkCount {
-			state = detector.checkLoad(loadSample{own: step.own, isLinkFull: step.own != fast, peers: step.peers})
+// The syncs are shorter than the stall after which a leader transfers without any comparison. The test is
+// not parallel, because a process with saturated processors does not measure its disks.
+func TestLeadershipsLeaveASlowDisk(t *testing.T) {
+	const syncDuration = 200 * time.Millisecond
+	c := startTestCluster(t, 3)
+	var isSlow atomic.Bool
+	node := c.restartWithLogFault(2, func() error {
+		if isSlow.Load() {
+			time.Sleep(syncDuration)
 		}
-		if state != step.expected {
-			t.Fatalf("%s: the state is %d, expected %d", step.name, state, step.expected)
+		return nil
+	})
+	isSlow.Store(true)
+	waitUntil(t, "the slow node leads no shard", func() (bool, any) {
+		for _, id := range c.template.Layout.ListShards(shard.KindGroup) {
+			c.gateway.Router().CallAsync(t.Context(), id, ledgerAppend, make([]byte, 8), func([]byte, error) {})
+		}
+		verdict := node.speed.verdict.Load()
+		return verdict.HasSlowResource() && node.host.GetStatistics().LeaderCount == 0, verdict
+	})
+}
+
+func TestNodeIsComparedWithTheNextPeersOfItsRole(t *testing.T) {
+	topology := &Topology{Nodes: map[shard.NodeID]NodeRecord{}}
+	for id := range shard.NodeID(9) {
+		topology.Nodes[id+1] = NodeRecord{GatewayOnly: id >= 3}
+	}
+	for local, expected := range map[shard.NodeID][]shard.NodeID{2: {3, 1}, 8: {9, 4, 5, 6}} {
+		if actual := topology.listComparedPeers(local); !slices.Equal(actual, expected) {
+			t.Errorf("node %d is compared with %v, expected %v", local, actual, expected)
 		}
 	}
 }

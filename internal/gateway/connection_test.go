@@ -3,6 +3,8 @@ package gateway
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -66,5 +68,30 @@ func TestIsolationIsAnnouncedButSlowShardsAreNot(t *testing.T) {
 		isIsolated.Store(false)
 		time.Sleep(time.Second)
 		expectAnnouncement(connectClient(t, g), false)
+	})
+}
+
+func TestSlowNodeMovesItsClientsGradually(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount = 10
+		var isSlow atomic.Bool
+		g := newBackend(t).startGateway(t, Config{IsSlow: isSlow.Load})
+		var clients []*testClient
+		for index := range clientCount {
+			clients = append(clients, connectClient(t, g).openSession(fmt.Sprint("user", index)).testClient)
+		}
+		countRemaining := func(delay time.Duration) int {
+			time.Sleep(delay)
+			clients = slices.DeleteFunc(clients, func(client *testClient) bool { return client.isIsolated.Load() })
+			return len(clients)
+		}
+		isSlow.Store(true)
+		if count := countRemaining(500 * time.Millisecond); count == 0 || count == clientCount {
+			t.Errorf("%d of %d clients remain after 0.5 s, expected some", count, clientCount)
+		}
+		clients = append(clients, connectClient(t, g))
+		if count := countRemaining(2 * time.Second); count != 0 {
+			t.Errorf("%d clients remain after 2.5 s, expected 0", count)
+		}
 	})
 }

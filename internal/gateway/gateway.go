@@ -52,8 +52,8 @@ type Config struct {
 	Limits     Limits
 	// IsIsolated, if set, reports whether the node is cut off from most of its peers.
 	IsIsolated func() bool
-	// GetLoadState, if set, reports whether clients should move because the node is slow.
-	GetLoadState func() traffic.LoadState
+	// IsSlow, if set, reports whether clients should move because the node is much slower than its peers.
+	IsSlow func() bool
 	// ExchangePushLag is that of flowcontrol.Config.
 	ExchangePushLag func(time.Duration) time.Duration
 	// MaxPushDelay is the time for which a heavily loaded gateway batches the pushes to a connection.

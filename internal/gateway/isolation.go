@@ -1,7 +1,8 @@
 package gateway
 
 import (
-	"math"
+	"maps"
+	"slices"
 	"time"
 
 	"korvel.example/korvel/internal/shard"
@@ -12,61 +13,50 @@ const (
 	controlInterval = 100 * time.Millisecond
 	// minIsolationDuration exceeds the time to dial a live peer.
 	minIsolationDuration = 400 * time.Millisecond
-	// sheddingIntervalCount is the time in which a slow node tells all its clients to move, unless it recovers.
-	sheddingIntervalCount = int(4 * time.Second / controlInterval)
-	// excessLagIntervalCount makes a node with excess push lag move 4% of its clients in a second.
-	excessLagIntervalCount = int(25 * time.Second / controlInterval)
+	// moveIntervalCount is the time over which a slow node, which still serves its clients, spreads their handshakes.
+	moveIntervalCount = int(2 * time.Second / controlInterval)
 )
 
-// monitorNode tells clients to move while the node is cut off from its peers, before their requests and
-// leases time out, or while it is much slower than its peers. Slow shards are no reason: moving every
-// client would add to their load. See journal/reconnects.md and journal/slow-nodes.md.
+// monitorNode tells clients to move once the node is cut off from its peers, before their requests and
+// leases time out, or is much slower than its peers. Slow shards are no reason: moving every client would
+// add to their load. See journal/reconnects.md and journal/slow-nodes.md.
 func (g *Gateway) monitorNode(config Config) {
 	var isolationDuration time.Duration
-	var shedCount int  // in each interval
-	var moveCredit int // in units of 1/excessLagIntervalCount connections
+	// remaining have yet to be told. Later connections are told with their Hello.
+	var remaining []*connection
+	var batchSize int
 	for shard.SleepContext(g.ctx, controlInterval) {
-		state := traffic.LoadNormal
-		if config.GetLoadState != nil {
-			state = config.GetLoadState()
-		}
 		isolationDuration += controlInterval
 		if config.IsIsolated == nil || !config.IsIsolated() {
 			isolationDuration = 0
 		}
-		g.refusesClients.Store(isolationDuration >= minIsolationDuration || state != traffic.LoadNormal)
+		isRefusing := isolationDuration >= minIsolationDuration || config.IsSlow != nil && config.IsSlow()
+		wasRefusing := g.refusesClients.Swap(isRefusing)
 		switch {
+		case !isRefusing:
+			remaining = nil
 		case isolationDuration == minIsolationDuration:
 			g.metrics.isolations.Inc()
-			announceIsolation(g.listConnections(), math.MaxInt)
-		case state == traffic.LoadShedding:
-			connections := g.listConnections()
-			shedCount = max(shedCount, len(connections)/sheddingIntervalCount+1)
-			announceIsolation(connections, shedCount)
-		case g.flow.HasExcessPushLag(): // See journal/push-bytes.md.
-			connections := g.listConnections()
-			moveCredit = moveCredit%excessLagIntervalCount + len(connections)
-			announceIsolation(connections, moveCredit/excessLagIntervalCount)
-		case state == traffic.LoadNormal:
-			shedCount = 0
+			remaining = g.listConnections()
+			batchSize = len(remaining)
+		case !wasRefusing:
+			remaining = g.listConnections()
+			batchSize = len(remaining)/moveIntervalCount + 1
 		}
+		batch := remaining[:min(batchSize, len(remaining))]
+		for _, c := range batch {
+			c.outbox.sendFieldInClass(traffic.Control, fieldIsolation, nil, nil)
+		}
+		clear(batch)
+		remaining = remaining[len(batch):]
 	}
 }
 
-// listConnections returns those that have a session.
-func (g *Gateway) listConnections() map[*connection]bool {
-	connections := map[*connection]bool{}
+// listConnections returns those that have a session, in random order.
+func (g *Gateway) listConnections() []*connection {
+	connections := map[*connection]struct{}{}
 	for s := range g.sessions.VisitSessions {
-		connections[s.Owner.(*clientSession).connection] = true
+		connections[s.Owner.(*clientSession).connection] = struct{}{}
 	}
-	return connections
-}
-
-func announceIsolation(connections map[*connection]bool, maxCount int) {
-	for c := range connections {
-		if maxCount--; maxCount < 0 {
-			return
-		}
-		c.outbox.sendFieldInClass(traffic.Control, fieldIsolation, nil, nil)
-	}
+	return slices.Collect(maps.Keys(connections))
 }

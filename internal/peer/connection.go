@@ -191,6 +191,7 @@ func (c *connection) writeFrames(socket *secureSocket) error {
 func (c *connection) writeWithinLinks(socket *secureSocket, data []byte) error {
 	queue, isLimited := c.lane.getQueue()
 	if !isLimited {
+		c.transport.unlimitedBytes.Add(uint64(len(data)))
 		return socket.writeAll(data)
 	}
 	for len(data) > 0 {

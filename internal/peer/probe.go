@@ -2,7 +2,6 @@ package peer
 
 import (
 	"encoding/binary"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -19,22 +18,11 @@ const (
 	// maxReferencePeers is the number of peers over which the probes of the node's own link are spread,
 	// so that one slow or silent peer does not look like a full link.
 	maxReferencePeers = 4
-	maxLoadAge        = 2 * time.Second
 )
-
-// Load is what a node reports of itself to its peers.
-type Load struct {
-	// QueueDelay is the delay in its longest queue.
-	QueueDelay time.Duration
-	// SentBytes is what its link carries in an interval.
-	SentBytes   int64
-	HasReplicas bool
-}
 
 type probeReply struct {
 	// Time is the peer's traffic.ReadClock.
 	Time time.Duration
-	Load Load
 	// PushLag is the latest argument of its ExchangePushLag.
 	PushLag time.Duration
 }
@@ -49,7 +37,6 @@ type path struct {
 	mutex     sync.Mutex
 	estimator traffic.DelayEstimator
 	lastReply probeReply
-	replyTime time.Duration
 }
 
 func newPath(t *Transport, node NodeID) *path {
@@ -83,12 +70,12 @@ func (p *path) sendProbe(link *traffic.Link, probe traffic.Probe) {
 func (p *path) recordReply(probe traffic.Probe, reply probeReply) (delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lastReply, p.replyTime = reply, traffic.ReadClock()
+	p.lastReply = reply
 	return p.estimator.EstimateDelay(probe.SendTime, reply.Time, traffic.ReadClock())
 }
 
 func (t *Transport) handleProbe(_ NodeID, _ Message, reply ReplyFunc) {
-	state := probeReply{traffic.ReadClock(), *t.load.Load(), time.Duration(t.pushLag.Load())}
+	state := probeReply{traffic.ReadClock(), time.Duration(t.pushLag.Load())}
 	reply(binary.Append(nil, binary.LittleEndian, state))
 }
 
@@ -123,30 +110,6 @@ func (t *Transport) selectReferences(connections []*connection) {
 		}
 	}
 	t.references.Store(&references)
-}
-
-// ExchangeLoad reports load to the peers. It returns the loads that they have recently reported, and the
-// shortest delay of the latest probes, which this node's own link and processors cause.
-func (t *Transport) ExchangeLoad(load Load) (peerLoads []Load, probeDelay time.Duration) {
-	t.load.Store(&load)
-	t.mutex.RLock()
-	paths := slices.Collect(maps.Values(t.paths))
-	t.mutex.RUnlock()
-	for _, p := range paths {
-		p.mutex.Lock()
-		if traffic.ReadClock()-p.replyTime < maxLoadAge {
-			peerLoads = append(peerLoads, p.lastReply.Load)
-		}
-		p.mutex.Unlock()
-	}
-	for index, p := range *t.references.Load() {
-		p.mutex.Lock()
-		if delay := p.estimator.GetRoundTripDelay(); index == 0 || delay < probeDelay {
-			probeDelay = delay
-		}
-		p.mutex.Unlock()
-	}
-	return peerLoads, probeDelay
 }
 
 // ExchangePushLag reports to the peers how long the node's link needs for its queued pushes. It returns the

@@ -92,19 +92,19 @@ type destination struct {
 
 // Transport is one node's endpoint. It is safe for concurrent use.
 type Transport struct {
-	config     Config
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	handlers   sync.Map // Method to Handler
-	announced  sync.Map // NodeID to address
-	clusterID  atomic.Uint64
-	writeCount atomic.Uint64
-	sentBytes  atomic.Uint64
-	pacer      pacing.Pacer
-	link       *traffic.Link
-	// load and pushLag are for the probeReply.
-	load    atomic.Pointer[Load]
+	config         Config
+	ctx            context.Context
+	cancel         context.CancelFunc
+	goroutines     sync.WaitGroup
+	handlers       sync.Map // Method to Handler
+	announced      sync.Map // NodeID to address
+	clusterID      atomic.Uint64
+	writeCount     atomic.Uint64
+	sentBytes      atomic.Uint64
+	unlimitedBytes atomic.Uint64
+	pacer          pacing.Pacer
+	link           *traffic.Link
+	// pushLag is for the probeReply.
 	pushLag atomic.Int64
 	// references are the peers that answer the probes of link.
 	references atomic.Pointer[[]*path]
@@ -128,7 +128,6 @@ func NewTransport(config Config) *Transport {
 	t := &Transport{config: config, outbound: map[destination]*connection{}, connections: map[*connection]struct{}{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.paths, t.link = map[NodeID]*path{}, traffic.NewLink(traffic.NodeLinkPolicy, t.probeOwnLink)
-	t.load.Store(new(Load))
 	t.references.Store(new([]*path))
 	t.RegisterHandler(methodProbe, t.handleProbe)
 	t.goroutines.Go(t.monitorConnections)
@@ -323,13 +322,15 @@ type Statistics struct {
 	ConnectionCount int
 	WriteCount      uint64
 	SentBytes       uint64
+	// UnlimitedBytes is the part of SentBytes that was written without a grant of the node's link.
+	UnlimitedBytes uint64
 }
 
 // GetStatistics returns the current counters.
 func (t *Transport) GetStatistics() Statistics {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return Statistics{len(t.connections), t.writeCount.Load(), t.sentBytes.Load()}
+	return Statistics{len(t.connections), t.writeCount.Load(), t.sentBytes.Load(), t.unlimitedBytes.Load()}
 }
 
 // Close closes the listener and every connection, and fails pending calls.

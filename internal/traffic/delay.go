@@ -6,8 +6,8 @@ import "time"
 // excluded, because its queue is the peer's to control. The clocks may differ in origin and rate.
 // The zero value is ready for use.
 type DelayEstimator struct {
-	hasSample                   bool
-	minRoundTrip, lastRoundTrip time.Duration
+	hasSample    bool
+	minRoundTrip time.Duration
 	// baseTransit is the peer's clock at arrival minus the local clock at departure, with empty queues.
 	baseTransit time.Duration
 }
@@ -18,11 +18,7 @@ func (e *DelayEstimator) EstimateDelay(sendTime, peerTime, replyTime time.Durati
 	if !e.hasSample || roundTrip < e.minRoundTrip {
 		e.hasSample, e.minRoundTrip = true, roundTrip
 	}
-	e.lastRoundTrip = roundTrip
 	// The delay lies between zero and that of both ways together. This also corrects drift and restarts.
 	e.baseTransit = min(max(e.baseTransit, transit-(roundTrip-e.minRoundTrip)), transit)
 	return transit - e.baseTransit
 }
-
-// GetRoundTripDelay returns how long the latest probe was queued on both ways together.
-func (e *DelayEstimator) GetRoundTripDelay() time.Duration { return e.lastRoundTrip - e.minRoundTrip }

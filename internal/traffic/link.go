@@ -74,6 +74,8 @@ type Link struct {
 	grantedOffset, probedOffset, acknowledgedOffset int64
 	queues                                          [QueueCount]writeQueue
 	waitingCount                                    int
+	// waitStopwatch runs while waitingCount is positive.
+	waitStopwatch Stopwatch
 	// virtualTime is that of the queue that was served last.
 	virtualTime float64
 	retryTimer  *time.Timer
@@ -115,6 +117,7 @@ func (l *Link) RequestWrite(queue Queue, byteCount int, grant func()) bool {
 	q.writes = append(q.writes, waitingWrite{byteCount, ReadClock(), grant})
 	l.waitingCount++
 	if l.waitingCount == 1 {
+		l.waitStopwatch.SetRunning(true)
 		l.scheduleRetry(minProbeRetryDelay)
 	}
 	return false
@@ -188,6 +191,9 @@ func (l *Link) takeNextWrite() (grant func()) {
 	l.virtualTime = next.virtualTime
 	next.virtualTime += float64(write.byteCount) / weight
 	l.waitingCount--
+	if l.waitingCount == 0 {
+		l.waitStopwatch.SetRunning(false)
+	}
 	l.grantedOffset += int64(write.byteCount)
 	return write.grant
 }
@@ -228,6 +234,8 @@ func (l *Link) retryProbe() {
 // LinkStatistics is the state of a Link.
 type LinkStatistics struct {
 	WindowBytes, GrantedBytes int64
+	// TotalWaitDuration is the time for which any write has waited.
+	TotalWaitDuration time.Duration
 	// WaitDurations holds, for each Queue, how long its oldest write has waited.
 	WaitDurations [QueueCount]time.Duration
 }
@@ -239,7 +247,9 @@ func (l *Link) GetStatistics() LinkStatistics {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	statistics := LinkStatistics{WindowBytes: l.window.GetSize(), GrantedBytes: l.grantedOffset}
+	statistics := LinkStatistics{
+		WindowBytes: l.window.GetSize(), GrantedBytes: l.grantedOffset, TotalWaitDuration: l.waitStopwatch.GetTotal(),
+	}
 	for index, q := range l.queues {
 		if len(q.writes) > 0 {
 			statistics.WaitDurations[index] = ReadClock() - q.writes[0].arrivalTime

@@ -1,7 +1,6 @@
 package flowcontrol
 
 import (
-	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/internal/traffic"
@@ -9,8 +8,6 @@ import (
 
 // maxIdleIntervalCount is the time without a push after which a node's lag no longer counts for the cluster's.
 const maxIdleIntervalCount = int(10 * time.Second / controlInterval)
-
-const excessLagFactor = 3
 
 // pushLagMeter estimates how long the node's link needs for the pushes that are queued. Accepting a
 // message takes a fraction of the bytes of delivering it. Without a limit on this lag, an overloaded
@@ -21,7 +18,6 @@ type pushLagMeter struct {
 	// writeRate is a moving average, in pushes per controlInterval.
 	writeRate           float64
 	activeIntervalCount int
-	exceedsPeers        atomic.Bool
 }
 
 // measureClusterLag is called once in each controlInterval.
@@ -29,15 +25,8 @@ func (m *pushLagMeter) measureClusterLag() time.Duration {
 	if m.Link == nil {
 		return 0
 	}
-	nodeLag := m.measureNodeLag()
-	clusterLag := m.ExchangePushLag(nodeLag)
-	m.exceedsPeers.Store(nodeLag > excessLagFactor*max(clusterLag, maxPushLag))
-	return clusterLag
+	return m.ExchangePushLag(m.measureNodeLag())
 }
-
-// HasExcessPushLag reports whether the node's pushes lag by seconds, and far more than those of most nodes.
-// The cluster's lag then pauses too few messages for this node to catch up.
-func (c *Controller) HasExcessPushLag() bool { return c.pushLag.exceedsPeers.Load() }
 
 // measureNodeLag is negative on a node that pushes nothing.
 func (m *pushLagMeter) measureNodeLag() time.Duration {

@@ -157,13 +157,13 @@ func (h *Host) runLogWriter() {
 		case <-h.ctx.Done():
 			return
 		case write := <-h.loop.writes:
-			start := time.Now()
+			h.counters.logSyncStopwatch.SetRunning(true)
 			if err := h.storage.writeBatch(&write.batch); err != nil {
 				h.fail(err)
 				return
 			}
 			h.counters.logSyncs.Add(1)
-			h.counters.logSyncNanoseconds.Add(uint64(time.Since(start)))
+			h.counters.logSyncStopwatch.SetRunning(false)
 			h.events.push(func() { h.loop.finishLogWrite(write) })
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 )
 
 // ReplicaStatus describes one replica. Term and Tail are durable.
@@ -145,9 +146,10 @@ func (h *Host) ListLedShards() (map[shard.ID]LedShard, error) {
 }
 
 type counters struct {
-	appliedCommands, refusedProposals, leaderships, installedSnapshots, logSyncs, logSyncNanoseconds, congestedTicks atomic.Uint64
+	appliedCommands, refusedProposals, leaderships, installedSnapshots, logSyncs, congestedTicks atomic.Uint64
 
-	scrubPasses atomic.Uint64
+	scrubPasses      atomic.Uint64
+	logSyncStopwatch traffic.Stopwatch
 }
 
 // Statistics holds a host's gauges, and its counters since it was opened.
@@ -206,7 +208,7 @@ func (h *Host) GetStatistics() Statistics {
 		IsDamaged: h.scrub.isDamaged.Load(), ScrubPassCount: c.scrubPasses.Load(),
 		AppliedCommandCount: c.appliedCommands.Load(), RefusedProposalCount: c.refusedProposals.Load(),
 		LeadershipCount: c.leaderships.Load(), InstalledSnapshotCount: c.installedSnapshots.Load(),
-		LogSyncCount: c.logSyncs.Load(), LogSyncDuration: time.Duration(c.logSyncNanoseconds.Load()),
+		LogSyncCount: c.logSyncs.Load(), LogSyncDuration: c.logSyncStopwatch.GetTotal(),
 		CongestedDuration: time.Duration(c.congestedTicks.Load()) * h.config.TickInterval,
 	}
 	for id := range h.getReplicas() {

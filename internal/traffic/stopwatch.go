@@ -1,0 +1,38 @@
+package traffic
+
+import (
+	"sync"
+	"time"
+)
+
+// Stopwatch accumulates the time for which a resource is busy. The zero value is stopped. It is safe for
+// concurrent use.
+type Stopwatch struct {
+	mutex sync.Mutex
+	// startTime is 0 while the Stopwatch is stopped.
+	startTime, total time.Duration
+}
+
+// SetRunning starts or stops s.
+func (s *Stopwatch) SetRunning(isRunning bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.total, s.startTime = s.computeTotal(), 0
+	if isRunning {
+		s.startTime = ReadClock()
+	}
+}
+
+// GetTotal returns the time for which s has run, including the current run.
+func (s *Stopwatch) GetTotal() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.computeTotal()
+}
+
+func (s *Stopwatch) computeTotal() time.Duration {
+	if s.startTime == 0 {
+		return s.total
+	}
+	return s.total + ReadClock() - s.startTime
+}
