@@ -59,7 +59,7 @@ func TestOtherImplementationsWorkInSealedGroups(t *testing.T) {
 		t.Logf("%s sends in the sealed group while the phone is offline", b.peer.implementation)
 		ama.Disconnect() // She would race the peer, which has already merged its commit, for the eviction.
 		revokeNewDevice()
-		var expected []string
+		expected := []string{"before the deposit"}
 		for b.sendMessage("before the deposit") == 0 { // The seal may still be on its way.
 			expected = append(expected, "before the deposit")
 		}

@@ -16,7 +16,7 @@ itself takes 6 (`message-storage.md`).
 | Search only the records after the sender's cursor | No key; usually no read | Chosen |
 
 A sender has processed the log up to its cursor, so its own earlier copy or a sibling's collision can
-only come after it. Apply compares 4-byte fingerprints of those records and reads one only on a match.
+only come after it. Apply compares fingerprints of those records and reads one only on a match.
 The fingerprints are a cache that Apply refills from the records, so the result is the same on every
 replica; `TestDuplicateDetectionMatchesAModelWithAnyCache` checks that. For a cursor more than 2,048
 records behind, the leader searches a snapshot and proposes the message again.
@@ -26,6 +26,26 @@ arrive after the retry.
 
 A message writes one key. The head is that of the last record, and retention needs one queue entry
 for each group rather than for each message.
+
+## Failure: trusting the generation ID
+
+The service cannot verify a generation ID. In the fault test two stolen devices used one key under two IDs, and nobody read the
+second message. Tests then showed that a thief can do the same to an honest sibling's message in flight, also by skipping over
+1,024 generations, after which receivers have deleted that key.
+
+| Option | Verdict |
+|---|---|
+| Receivers keep consumed keys for a while | Weakens forward secrecy, misses the skip, and does nothing for other implementations' receivers |
+| The sender reads the log before `Send` returns, and repeats the message | A round trip for each message, and receivers still report a gap |
+| Refuse a message if another device of the user has sent after its cursor | A copy of the store has the same device key |
+| The same, by a random tag of each process | Chosen |
+
+An accepted message was thus encrypted by a ratchet that had seen every other holder's earlier messages. Honest siblings pay
+little, since their concurrent messages collided on the generation anyway. A record grows by 4 bytes, and a fingerprint from 4 to 12.
+With 16-bit hashes, in 8 bytes, false matches sent a lagging sender's search back to the store.
+
+One case remained. A sender whose ratchet is ahead, after abandoned sends, can follow a skip that exceeds the other members' limit.
+All its later messages were then unreadable. It now commits first after any sibling's message that fills its ratchet's 1,024 retained keys.
 
 ## Failure: the first cache entry
 

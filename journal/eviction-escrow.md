@@ -61,5 +61,23 @@ those, and reports the rest. It reports witnessed evictions too, because a leave
 | The user's leaf key signs the list | The thief holds that key, and an absent sibling cannot sign a list without the stolen device |
 | Verify an unwitnessed eviction from the old tree | The holder of the issuer key can forge that tree, and a joiner may not read it |
 
-A refused user gets zeros instead of blocking the sender. An honest service is refused in two cases, which cost that user the epoch: the device saw
-a member remove the user and then missed both the next Add and the eviction in a gap, or it has seen over 8,192 other users removed since.
+A refused user gets zeros instead of blocking the sender, so a wrong refusal loses that user's epoch. The entries at first outlived a resync. A
+device that had seen a user removed, and then missed the user's later eviction, refused an honest service. A fault run logged one refusal, and a test
+reproduced the loss. A join now discards the entries. That gives a compromised node nothing new: after a forced resync it could already name an invented user.
+
+## Senders that cannot deposit
+
+A flag in each request said whether the sender could deposit. Without it the message was accepted, and the next sender had deleted its key by
+the time it deposited. The fault test found that through stolen devices. A new leader also skipped the check for an epoch that it had not applied, so
+Apply now repeats it.
+
+| Option | Verdict |
+|---|---|
+| Refuse until the epoch has a deposit | Other implementations could not send while no SDK is connected |
+| The committer deposits | See above |
+| Hold the message and ask a connected member | Loses the epoch although a member returns before the evicted user |
+| Members keep consumed keys and deposit in the background | Stores keys that should be deleted, and must judge the recipients against a later tree |
+| Mark the record, and its first reader deposits before decrypting | Chosen. The device stores nothing |
+
+Each connected reader pays one round trip in such an epoch. The leader gives the recipients to one and holds the others for up to 1 s, or a large
+group would upload a deposit for each member. Whether a device can deposit is now a property of its account row, so a thief cannot opt out.

@@ -27,6 +27,8 @@ type Decrypted struct {
 	ReuseGuard  [4]byte
 	// Nonce is the ratchet's nonce, before the reuse guard is applied.
 	Nonce []byte
+	// RetainedKeyCount is the number of skipped or retained keys that remain in the sender's ratchet.
+	RetainedKeyCount int
 }
 
 // Encrypt encrypts an application message. The returned group has consumed the
@@ -93,7 +95,7 @@ func (g *Group) openApplicationMessage(keys *messageKeys, message *PrivateMessag
 	return &Decrypted{
 		Plaintext: content.Application, AuthenticatedData: content.AuthenticatedData, Epoch: content.Epoch,
 		Sender: sender, SenderLeaf: leaf, FromOwnLeaf: sender == keys.ownIndex,
-		Generation: key.Generation, ReuseGuard: key.reuseGuard, Nonce: key.Nonce,
+		Generation: key.Generation, ReuseGuard: key.reuseGuard, Nonce: key.Nonce, RetainedKeyCount: key.retainedCount,
 	}, nil
 }
 

@@ -42,7 +42,7 @@ func (k *messageKeys) updateRatchet(leaf LeafIndex, contentType ContentType, upd
 type messageKey struct {
 	RetainedKey
 	reuseGuard [4]byte
-	// retainedCount is Encrypted.RetainedKeyCount, for a sending key.
+	// retainedCount is the number of keys that the ratchet retains after this one was taken.
 	retainedCount int
 }
 
@@ -115,6 +115,7 @@ func (k *messageKeys) open(message *PrivateMessage) (_ *authenticatedContent, ke
 	}
 	err = k.updateRatchet(LeafIndex(sender), message.ContentType, func(r *ratchet) (err error) {
 		key.RetainedKey, err = r.takeKey(suite, generation)
+		key.retainedCount = len(r.retained) / computeRetainedKeySize(suite)
 		return err
 	})
 	if err != nil {

@@ -24,6 +24,8 @@ type Handler struct {
 	Ended func(error)
 	// AcceptsAbridgedCommits is AuthenticateRequest.accepts_abridged_commits.
 	AcceptsAbridgedCommits bool
+	// HandlesDeposits is AuthenticateRequest.handles_deposits.
+	HandlesDeposits bool
 }
 
 // Session is one device's authenticated use of a Client. It is safe for concurrent use.
@@ -109,7 +111,7 @@ func (s *Session) buildAuthentication(conn *connection) *korvelv1.Request {
 			DeviceKey:              s.getPublicKey(),
 			Signature:              ed25519.Sign(s.key, korvelv1.BuildAuthenticationMessage(conn.hello.Challenge, s.user)),
 			AcceptsHomeAddresses:   len(s.client.config.Addresses) > 1 && s.client.countSessions() == 1,
-			ReadsDeposits:          true,
+			HandlesDeposits:        s.handler.HandlesDeposits,
 			AcceptsAbridgedCommits: s.handler.AcceptsAbridgedCommits,
 		},
 	}}

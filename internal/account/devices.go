@@ -46,6 +46,9 @@ func newDeactivatedError(user string) *korvelv1.Error {
 func GetDeviceState(reader shard.Reader, caller *servicepb.Caller) *servicepb.DeviceState {
 	state := classifyWithoutSignIn(reader, caller)
 	state.Cursor = GetShardState(reader).LeaseCursor
+	if state.State == korvelv1.Device_ACTIVE && !caller.HandlesDeposits {
+		state.HandlesDeposits = getDevice(reader, caller.User, caller.DeviceKey).GetDevice().GetHandlesDeposits()
+	}
 	return state
 }
 
@@ -138,7 +141,7 @@ func (e *editor) enrolDevice(command *accountpb.Enrol) error {
 	}
 	e.revokeAllDevices()
 	e.activateDevice(&korvelv1.Device{
-		Key: key, Name: command.DeviceName, CreatedUnixMs: e.unixMs, ReadsDeposits: e.caller.ReadsDeposits,
+		Key: key, Name: command.DeviceName, CreatedUnixMs: e.unixMs, HandlesDeposits: e.caller.HandlesDeposits,
 	})
 	e.appendAuditEntry(action, key)
 	e.applyTransition(korvelv1.AccountRecord_INNER_CREATION, command.Creation)
@@ -174,7 +177,7 @@ func (e *editor) requestLink(command *accountpb.RequestLink) error {
 	}
 	e.setRow(tableDevice, key, &accountpb.DeviceRow{Device: &korvelv1.Device{
 		Key: key, Name: command.DeviceName, State: korvelv1.Device_LINKING, CreatedUnixMs: e.unixMs, KeyPackage: command.KeyPackage,
-		ReadsDeposits: e.caller.ReadsDeposits,
+		HandlesDeposits: e.caller.HandlesDeposits,
 	}})
 	e.LinkingKeys, e.isModified = append(e.LinkingKeys, key), true
 	e.scheduleExpiry(e.unixMs+linkRequestLifetime.Milliseconds(), &accountpb.Expiry{LinkingKey: key})

@@ -17,7 +17,7 @@ func AdvancesLastSeen(reader shard.Reader, authentication *accountpb.Authenticat
 	if device == nil {
 		return false
 	}
-	return authentication.ReadsDeposits && !device.ReadsDeposits ||
+	return authentication.HandlesDeposits && !device.HandlesDeposits ||
 		authentication.UnixMs-max(device.LastSeenUnixMs, device.CreatedUnixMs) >= lastSeenResolution.Milliseconds()
 }
 
@@ -25,7 +25,7 @@ func (t *transaction) recordAuthentications(authentications []*accountpb.Authent
 	for _, authentication := range authentications {
 		if row := getDevice(t.store, authentication.User, authentication.DeviceKey); row != nil {
 			row.Device.LastSeenUnixMs = authentication.UnixMs
-			row.Device.ReadsDeposits = row.Device.ReadsDeposits || authentication.ReadsDeposits
+			row.Device.HandlesDeposits = row.Device.HandlesDeposits || authentication.HandlesDeposits
 			t.store.Set(tableDevice.buildUserKey(authentication.User, authentication.DeviceKey), encodeRow(row))
 		}
 	}
@@ -34,6 +34,6 @@ func (t *transaction) recordAuthentications(authentications []*accountpb.Authent
 // IsUpgradePending reports that an account of format version 1 has active devices, none of which reads
 // deposits. Later accounts, which store an organization, cannot use this to escape the sealed-time budget.
 func IsUpgradePending(reader shard.Reader, user string, state *accountpb.Account) bool {
-	readsDeposits := func(key []byte) bool { return getDevice(reader, user, key).GetDevice().GetReadsDeposits() }
-	return len(state.GetActiveKeys()) > 0 && state.Organization == "" && !slices.ContainsFunc(state.ActiveKeys, readsDeposits)
+	handlesDeposits := func(key []byte) bool { return getDevice(reader, user, key).GetDevice().GetHandlesDeposits() }
+	return len(state.GetActiveKeys()) > 0 && state.Organization == "" && !slices.ContainsFunc(state.ActiveKeys, handlesDeposits)
 }

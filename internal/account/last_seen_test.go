@@ -6,8 +6,8 @@ import (
 	"korvel.example/korvel/internal/account/accountpb"
 )
 
-func TestUpgradeIsPendingWhileNoActiveDeviceReadsDeposits(t *testing.T) {
-	f := newFixture(t) // Its commands have no organization and no reads_deposits, like those of format version 1.
+func TestUpgradeIsPendingWhileNoActiveDeviceHandlesDeposits(t *testing.T) {
+	f := newFixture(t) // Its commands have no organization and no handles_deposits, like those of format version 1.
 	requirePending := func(expected bool) {
 		t.Helper()
 		requireEqual(t, "IsUpgradePending", IsUpgradePending(f.store, testUser, GetAccount(f.store, testUser)), expected)
@@ -17,7 +17,7 @@ func TestUpgradeIsPendingWhileNoActiveDeviceReadsDeposits(t *testing.T) {
 	laterAccount.Organization = "acme"
 	requireEqual(t, "IsUpgradePending of a later account", IsUpgradePending(f.store, testUser, laterAccount), false)
 
-	upgraded := &accountpb.Authentication{User: testUser, DeviceKey: []byte("laptop"), UnixMs: f.unixMs, ReadsDeposits: true}
+	upgraded := &accountpb.Authentication{User: testUser, DeviceKey: []byte("laptop"), UnixMs: f.unixMs, HandlesDeposits: true}
 	requireEqual(t, "AdvancesLastSeen", AdvancesLastSeen(f.store, upgraded), true)
 	body := &accountpb.Command_RecordAuthentications{
 		RecordAuthentications: &accountpb.Authentications{Entries: []*accountpb.Authentication{upgraded}},

@@ -97,6 +97,7 @@ func (d *Device) Connect() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.session = d.config.Client.OpenSession(d.User(), d.key, transport.Handler{
+		HandlesDeposits: true,
 		Connected: func(hello *korvelv1.Hello, response *korvelv1.AuthenticateResponse) {
 			d.clock.setTime(response.GetUnixMs())
 			c.markTimeKnown()

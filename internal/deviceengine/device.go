@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +26,9 @@ type ID = credential.DeviceID
 
 // Device is one device of a user.
 type Device struct {
+	// senderTag is SendRequest.sender_tag. It is not stored, so a copy of the store has another.
+	senderTag uint32
+
 	config     Config
 	key        ed25519.PrivateKey
 	trust      *trustDomain
@@ -60,6 +64,7 @@ type Device struct {
 func newDevice(config Config, stored *storepb.Account) *Device {
 	config.User, config.Name = stored.User, stored.DeviceName
 	d := &Device{config: config, key: ed25519.NewKeyFromSeed(stored.DeviceKeySeed), groups: map[GroupID]*group{}}
+	d.senderTag = rand.Uint32()
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	d.trust, d.clock = config.Shared.getTrustDomain(config.IssuerKeys), &serviceClock{}
 	d.mlsConfig = d.trust.buildMLSConfig(d.clock, config.Store != nil)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/escrow"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -115,15 +116,28 @@ func (r *evictionReader) downloadDeposits(ctx context.Context, records []*korvel
 	}
 	return runParallel(ctx, len(numbers), maxParallelCalls, func(ctx context.Context, index int) error {
 		g, number := r.group, numbers[index]
-		request := &korvelv1.GetEscrowRequest{Epoch: number}
-		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetEscrow{GetEscrow: request}})
+		deposit, err := g.downloadDeposit(ctx, number)
 		if err != nil && !isUnusable(err) {
 			return err
 		}
 		// A missing or undecryptable deposit makes the epoch's messages a gap.
-		r.epochs[number].messageKeys, _ = escrow.DecryptDeposit(g.id[:], number, g.device.key, response.GetEscrow())
+		r.epochs[number].messageKeys, _ = escrow.DecryptDeposit(g.id[:], number, g.device.key, deposit)
 		return nil
 	})
+}
+
+// downloadDeposit waits for as long as the service expects a member to make the deposit.
+func (g *group) downloadDeposit(ctx context.Context, epoch uint64) (*korvelv1.GetEscrowResponse, error) {
+	body := &korvelv1.Request_GetEscrow{GetEscrow: &korvelv1.GetEscrowRequest{Epoch: epoch}}
+	for attemptCount := 1; ; attemptCount++ {
+		response, err := g.call(ctx, &korvelv1.Request{Body: body})
+		if !hasCode(err, korvelv1.Error_ESCROW_REQUIRED) {
+			return response.GetEscrow(), err
+		}
+		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (r *evictionReader) openEpoch(ctx context.Context, number uint64, epoch *escrowedEpoch) (err error) {

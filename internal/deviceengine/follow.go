@@ -104,6 +104,11 @@ func (g *group) applyQueue(ctx context.Context) error {
 		err := g.compute(ctx, func(t *transaction) error { return t.applyQueuedRecords(checkedHead) })
 		if errors.Is(err, errNotActive) {
 			return nil
+		} else if errors.Is(err, errDepositPending) {
+			if err := g.supplyPendingDeposit(ctx); err != nil {
+				return err
+			}
+			continue
 		} else if !errors.Is(err, errAccountBehind) {
 			return err
 		}

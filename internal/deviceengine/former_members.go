@@ -9,6 +9,7 @@ import (
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/deviceengine/storepb"
+	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -30,7 +31,7 @@ const (
 	maxFormerMembers = korvelv1.MaxGroupMembers
 )
 
-// formerMembers outlives the group's secrets, so a forced resync does not erase it.
+// formerMembers covers the commits since the device's latest join.
 type formerMembers struct{ *storepb.FormerMembers }
 
 func hashUser(user string) uint64 {
@@ -57,10 +58,19 @@ func (f formerMembers) putEntries(entries []uint64) {
 	}
 }
 
+// selectFormerMembers discards stored if it precedes the latest join: the commits that the device missed
+// may have added and evicted any of its users.
+func (t *transaction) selectFormerMembers(stored *storepb.FormerMembers) *storepb.FormerMembers {
+	if stored == nil || stored.JoinSequence != t.joinSequence {
+		return &storepb.FormerMembers{JoinSequence: t.joinSequence}
+	}
+	return stored
+}
+
 func (t *transaction) updateFormerMembers(change func(formerMembers)) error {
 	g, writer := t.group, t.group.device.writer
 	if writer == nil {
-		g.formerMembers = cmp.Or(g.formerMembers, &storepb.FormerMembers{})
+		g.formerMembers = t.selectFormerMembers(g.formerMembers)
 		change(formerMembers{g.formerMembers})
 		return nil
 	}
@@ -69,6 +79,7 @@ func (t *transaction) updateFormerMembers(change func(formerMembers)) error {
 	if err := cmp.Or(err, stored.UnmarshalVT(encoded)); err != nil {
 		return fmt.Errorf("%w: loading key %q: %w", ErrStorage, key, err)
 	}
+	stored = t.selectFormerMembers(stored)
 	change(formerMembers{stored})
 	writer.Enqueue([]store.Change{encodeChange(key, stored)})
 	return nil
@@ -95,13 +106,15 @@ func (t *transaction) recordRemovals(changes []MemberChange) {
 	}
 }
 
-// admitEvictedUsers returns which of users may get a deposit, and reports the new ones to the application.
-func (t *transaction) admitEvictedUsers(users []*korvelv1.EvictedUser) (isAdmitted []bool, err error) {
+// admitEvictedUsers returns which of users may get a deposit of epoch, and reports the new ones to the application.
+func (t *transaction) admitEvictedUsers(epoch uint64, users []*korvelv1.EvictedUser) (isAdmitted []bool, err error) {
 	d, isAdmitted := t.group.device, make([]bool, len(users))
 	for index, user := range users {
 		_, leaf, err := t.mls.Tree().FindLeaf([]byte(user.User))
 		if err != nil {
 			return nil, err
+		} else if leaf != nil && epoch < t.epoch {
+			return nil, fmt.Errorf("%w: the join of user %q has ended epoch %d", mls.ErrWrongEpoch, user.User, epoch)
 		}
 		isAdmitted[index] = leaf == nil
 	}
@@ -122,14 +135,14 @@ func (t *transaction) admitEvictedUsers(users []*korvelv1.EvictedUser) (isAdmitt
 				isAdmitted[index] = false
 			case formerUnseen:
 				precedesJoin := user.EvictionSequence != 0 && user.EvictionSequence <= t.joinSequence
-				isAdmitted[index] = isAdmitted[index] && precedesJoin && !former.IsTruncated
+				isAdmitted[index] = isAdmitted[index] && (precedesJoin || former.IsTruncated)
 			}
 			if !isAdmitted[index] {
 				d.config.Logger.Warn("refusing a deposit for a user who is not evicted", "group", t.group.id, "user", user.User)
 				continue
 			}
 			entries = append(entries, digest|uint64(formerReported))
-			if states[digest] != formerReported || former.DepositJoinSequence != t.joinSequence {
+			if states[digest] != formerReported {
 				event.Changes = append(event.Changes, MemberChange{user.User, MemberEvicted})
 			}
 		}
@@ -137,6 +150,5 @@ func (t *transaction) admitEvictedUsers(users []*korvelv1.EvictedUser) (isAdmitt
 			d.publish(nil, []Event{event})
 		}
 		former.putEntries(entries)
-		former.DepositJoinSequence = t.joinSequence
 	})
 }

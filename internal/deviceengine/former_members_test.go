@@ -110,3 +110,21 @@ func TestDevicesThatStartDuringAnEvictionDepositForTheUser(t *testing.T) {
 		t.Errorf("the evicted user read %q, expected 3 messages", text)
 	}
 }
+
+func TestDeviceDepositsForARemovedUserWhoseLaterEvictionItMissed(t *testing.T) {
+	h := newHarness(t)
+	colleague, firstLaptop, secondLaptop := h.enrolUser(), h.enrolUser(), h.enrolUser()
+	sender, phone := h.linkDevice(firstLaptop), h.linkDevice(secondLaptop)
+	group := h.createGroup(colleague, sender, phone)
+	h.requireSuccess(sender.RemoveMembers(h.ctx, group, phone.User()))
+	h.requireSuccess(sender.AddMembers(h.ctx, group, phone.User()))
+	h.requireNoError(errors.Join(phone.Sync(h.ctx), firstLaptop.SyncGroup(h.ctx, group)))
+	sender.Disconnect()
+	h.stealDevice(firstLaptop, group).installLeafOfUnknownEpoch()
+	h.evictUser(group, colleague, secondLaptop, phone)
+
+	sender.Connect()
+	h.requireSuccess(sender.Send(h.ctx, group, []byte("text")))
+	phone.Connect()
+	h.requireTexts(phone, group, "text")
+}

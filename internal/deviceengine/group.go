@@ -194,6 +194,8 @@ type group struct {
 	// refusalMutex lets one sender at a time wait for a seal's end or make a deposit. depositCount counts those.
 	refusalMutex contextMutex
 	depositCount atomic.Uint32
+	// lastDepositCheck is the latest record for which supplyPendingDeposit has succeeded.
+	lastDepositCheck atomic.Pointer[Position]
 	// updateCallCount counts the calls of updateLeaf. lastLeafUpdate is written under commitMutex.
 	updateCallCount atomic.Uint64
 	lastLeafUpdate  atomic.Pointer[leafUpdate]

@@ -201,6 +201,8 @@ type proxy struct {
 	editFrame func(*korvelv1.ServerFrame)
 	// deposit is the device's latest escrow deposit.
 	deposit atomic.Pointer[korvelv1.DepositEscrowRequest]
+	// hidesDepositSupport makes the device appear as a client that cannot deposit.
+	hidesDepositSupport atomic.Bool
 }
 
 func (h *harness) startProxy() *proxy {
@@ -258,6 +260,9 @@ func (p *proxy) Exchange(downstream korvelgrpc.Delivery_ExchangeServer) error {
 			for _, request := range frame.GetRequests() {
 				if deposit := request.GetDepositEscrow(); deposit != nil {
 					p.deposit.Store(deposit)
+				}
+				if authentication := request.GetAuthenticate(); authentication != nil && p.hidesDepositSupport.Load() {
+					authentication.HandlesDeposits = false
 				}
 			}
 			if err != nil || upstream.Send(frame) != nil {

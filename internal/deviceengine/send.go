@@ -180,6 +180,7 @@ func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRe
 		t.mls = next
 		request = &korvelv1.SendRequest{
 			Message: encrypted.Message.Marshal(), GenerationId: encrypted.GenerationID, AfterSequence: t.sequence,
+			SenderTag: d.senderTag,
 		}
 		if !d.config.DeliverOwnMessages {
 			t.sentMessages = append(slices.Clip(t.sentMessages), &storepb.SentMessage{

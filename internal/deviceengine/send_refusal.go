@@ -1,12 +1,13 @@
 package deviceengine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 
-	"korvel.example/korvel/internal/escrow"
+	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -20,29 +21,32 @@ func getMissedRecords(err error) *korvelv1.FetchResponse {
 // callSend sends request, which was encrypted in epoch, until it is accepted or refused for good.
 // It queues the records that a refusal carries.
 func (g *group) callSend(ctx context.Context, request *korvelv1.SendRequest, epoch uint64) (*korvelv1.Response, error) {
-	for request.CanEscrow = true; ; {
+	for outdatedCount := 0; ; {
 		depositCount := g.depositCount.Load()
 		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Send{Send: request}})
 		refusal, _ := errors.AsType[*korvelv1.Error](err)
 		if missed := refusal.GetMissed(); missed != nil {
 			g.enqueue(missed.HeadSequence, missed.Records, math.MaxInt)
 		}
-		if refusal.GetCode() != korvelv1.Error_ESCROW_REQUIRED || !request.CanEscrow {
+		if refusal.GetCode() != korvelv1.Error_ESCROW_REQUIRED {
 			return response, err
 		}
 		err = g.depositEscrow(ctx, epoch, refusal.EscrowRecipients, depositCount)
 		if isAnyError(err, errNotActive, mls.ErrWrongEpoch) {
 			// The keys are gone, but only the same request can tell whether a copy of it was accepted.
-			request = request.CloneVT()
-			request.CanEscrow = false
-		} else if err != nil {
+			// Its answer is final once the epoch has ended, which at the latest the device's resync ensures.
+			err = cmp.Or(backoff.Sleep(ctx, backoff.ComputeDelay(outdatedCount, maxConflictDelay)), g.ensureCurrent(ctx))
+			outdatedCount++
+		}
+		// The message's own refusal is final, and these are not.
+		if err != nil && !errors.Is(err, ErrNotMember) && !hasCode(err, korvelv1.Error_NOT_FOUND) {
 			return nil, err
 		}
 	}
 }
 
-// depositEscrow lets the evicted users read epoch later (P7), unless a concurrent call has made a
-// deposit since g.depositCount was depositCount.
+// depositEscrow is submitDeposit, unless a concurrent call has made a deposit
+// since g.depositCount was depositCount.
 func (g *group) depositEscrow(ctx context.Context, epoch uint64, recipients *korvelv1.EscrowRecipients, depositCount uint32) error {
 	if err := g.refusalMutex.lock(ctx); err != nil {
 		return err
@@ -52,35 +56,7 @@ func (g *group) depositEscrow(ctx context.Context, epoch uint64, recipients *kor
 		return nil
 	}
 	defer g.depositCount.Add(1)
-	var messageKeys []byte
-	var isAdmitted []bool
-	err := g.updateActive(func(t *transaction) (err error) {
-		messageKeys, err = t.mls.ExportMessageKeys(epoch)
-		if err == nil {
-			isAdmitted, err = t.admitEvictedUsers(recipients.GetUsers())
-		}
-		return err
-	})
-	if err == nil {
-		err = g.device.writer.Flush(ctx) // The event is durable before the keys leave.
-	}
-	if err != nil {
-		return err
-	}
-	body := &korvelv1.Request_DepositEscrow{}
-	err = g.device.config.Shared.limiter.run(ctx, func() (err error) {
-		body.DepositEscrow, err = escrow.EncryptDepositForUsers(g.id[:], epoch, messageKeys, recipients, isAdmitted)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	g.device.config.Logger.Info("depositing message keys for evicted users", "group", g.id, "epoch", epoch)
-	_, err = g.call(ctx, &korvelv1.Request{Body: body})
-	if errors.Is(err, ErrNotMember) {
-		return nil // The message's own refusal is final, and this one is not.
-	}
-	return err
+	return g.submitDeposit(ctx, epoch, recipients)
 }
 
 // awaitUnseal returns when a group that was sealed in epoch is worth another attempt. If the service

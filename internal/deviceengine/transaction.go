@@ -214,6 +214,8 @@ func (t *transaction) applyRecord(record *korvelv1.Record, isAccountCurrent bool
 		// A commit was in an expired part of the log.
 		t.dropState(statusLost, 0)
 		return nil
+	case t.group.isDepositPending(record):
+		return errDepositPending
 	case record.Kind == korvelv1.Record_MESSAGE:
 		err = t.applyMessage(record)
 	case record.Kind == korvelv1.Record_COMMIT:
@@ -264,6 +266,11 @@ func (t *transaction) decryptMessage(record *korvelv1.Record) ([]byte, error) {
 	}
 	if err := checkSubmitter(record, decrypted.SenderLeaf); err != nil {
 		return nil, err
+	}
+	if decrypted.FromOwnLeaf && decrypted.Epoch == t.epoch && decrypted.RetainedKeyCount == mls.MaxRetainedKeys {
+		// No honest sibling skips that many generations. The other members may not have followed, so a commit must
+		// start new ratchets before the next message.
+		t.repairTime = t.computeDueTime(0)
 	}
 	t.mls = next
 	return decrypted.Plaintext, nil

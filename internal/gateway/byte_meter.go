@@ -24,7 +24,7 @@ const (
 
 var errByteQuota = &korvelv1.Error{
 	Code: korvelv1.Error_OVERLOADED, RetryAfterMs: uint32(chargeRetryDelay.Milliseconds()),
-	Message: "the user has exceeded the daily quota of bytes sent",
+	Message: "the user has exceeded the daily quota of bytes sent", IsByteQuota: true,
 }
 
 type meterKey struct{ user, deviceKey string }

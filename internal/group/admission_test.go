@@ -94,7 +94,7 @@ func FuzzAdmission(f *testing.F) {
 			}
 		}
 		requireTypedError(g.admitter.AdmitCreation(g.id, user, creation, 0))
-		requireTypedError(group.EncodeMessage(g.id, user, message))
+		requireTypedError(group.EncodeMessage(g.id, user, nil, message))
 		handshake, err := group.ParseUpdate(g.id, user, update.Proposal)
 		requireTypedError(nil, err)
 		if err == nil {

@@ -13,6 +13,8 @@ var (
 	// ErrCursorTooOld means that a message's cursor is further behind than Apply searches.
 	// The leader calls [View.AdvanceMessageCursor] and proposes the message again.
 	ErrCursorTooOld = errors.New("after_sequence is outside the duplicate search window")
+	// ErrDepositRequired means that evicted users could not read a message. The leader screens it again.
+	ErrDepositRequired = errors.New("epoch has no deposit")
 	// ErrUnreadable means that a command or a stored row is damaged or of an unknown version.
 	ErrUnreadable = errors.New("unreadable group data")
 )

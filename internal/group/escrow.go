@@ -13,7 +13,7 @@ import (
 
 // While a user with a surviving device is evicted, the first sender of each epoch deposits that epoch's
 // message keys, encrypted to those devices (P7). They can read the deposit once the user has a leaf
-// again. See journal/eviction-escrow.md.
+// again. If the sender cannot deposit, the first member who reads its message does. See journal/eviction-escrow.md.
 
 // maxMessageKeysBytes allows for a ratchet of every member of the largest group.
 const maxMessageKeysBytes = 2 << 20
@@ -41,53 +41,67 @@ func (t *transaction) updateEscrowUser(group *groupState, user string, member *g
 	}
 	group.RecipientsVersion++
 	// P8: an epoch whose keys were deposited for a revoked device, or a removed user, gets no more messages.
-	if member.State != korvelv1.Membership_MEMBER && group.LastEscrowEpoch >= group.getFirstOpenEpoch() {
+	if member.State != korvelv1.Membership_MEMBER && group.getLastDepositEpoch() >= group.getFirstOpenEpoch() {
 		group.FirstMessageEpoch = group.Epoch + 1
 	}
 }
 
-func (v *View) hasEscrow(group *groupState, epoch uint64) (found bool) {
-	if epoch < group.LastEscrowEpoch {
-		_, found = v.reader.Get(escrowTable.buildNumberKey(group.id, epoch))
+func (g *groupState) getLastDepositEpoch() uint64 {
+	return max(g.LastEscrowEpoch, g.LastPendingDepositEpoch)
+}
+
+// needsDeposit reports whether an evicted user lacks the keys of an epoch that accepts messages.
+func (v *View) needsDeposit(group *groupState, epoch uint64) bool {
+	if group.EscrowUserCount == 0 || epoch == group.LastEscrowEpoch {
+		return false
 	}
-	return found || epoch == group.LastEscrowEpoch
+	_, found := v.reader.Get(escrowTable.buildNumberKey(group.id, epoch))
+	return !found
 }
 
-// EscrowUsers is the evicted users of a group who have a surviving device.
-type EscrowUsers struct {
-	version uint64
-	users   []escrowUser
+// buildPendingDepositKey sorts next to the key of the epoch's deposit, so that both expire together.
+func buildPendingDepositKey(id ID, epoch uint64) []byte {
+	return append(escrowTable.buildNumberKey(id, epoch), 0)
 }
 
-type escrowUser struct {
-	name             string
-	deviceKeys       [][]byte
-	evictionSequence uint64
+func (v *View) hasPendingDeposit(id ID, epoch uint64) bool {
+	_, found := v.reader.Get(buildPendingDepositKey(id, epoch))
+	return found
 }
 
-// ListEscrowUsers returns those for whom a deposit must be made now.
-func (v *View) ListEscrowUsers(id ID) *EscrowUsers {
-	list, prefix := &EscrowUsers{version: v.GetGroup(id).GetRecipientsVersion()}, escrowUserTable.buildPrefix(id)
+// GetPendingDeposit returns nil unless epoch may have messages and has no deposit.
+func (v *View) GetPendingDeposit(id ID, epoch uint64) *grouppb.PendingDeposit {
+	return getRow[grouppb.PendingDeposit](v, buildPendingDepositKey(id, epoch))
+}
+
+// ListEscrowUsers returns the users for whom a deposit of epoch must be made.
+func (v *View) ListEscrowUsers(id ID, epoch uint64) *grouppb.PendingDeposit {
+	if pending := v.GetPendingDeposit(id, epoch); pending != nil {
+		return pending
+	}
+	list := &grouppb.PendingDeposit{Epoch: epoch, RecipientsVersion: v.GetGroup(id).GetRecipientsVersion()}
+	prefix := escrowUserTable.buildPrefix(id)
 	v.scanPrefix(prefix, func(key, value []byte) {
-		user := escrowUser{name: string(key[len(prefix):]), deviceKeys: decodeRow[grouppb.Minimum](v, value).DeviceKeys}
-		list.users = append(list.users, user)
+		list.Users = append(list.Users, &grouppb.PendingDeposit_User{
+			Name: string(key[len(prefix):]), DeviceKeys: decodeRow[grouppb.Minimum](v, value).DeviceKeys,
+		})
 	})
-	for index, user := range list.users {
-		if spans := v.GetMember(id, user.name).GetSpans(); len(spans) > 0 {
-			list.users[index].evictionSequence = spans[len(spans)-1].LastSequence
+	for _, user := range list.Users {
+		if spans := v.GetMember(id, user.Name).GetSpans(); len(spans) > 0 {
+			user.EvictionSequence = spans[len(spans)-1].LastSequence
 		}
 	}
 	return list
 }
 
-// NewRefusal returns the ESCROW_REQUIRED error.
-func (l *EscrowUsers) NewRefusal(cache *RecipientCache) *korvelv1.Error {
-	recipients := &korvelv1.EscrowRecipients{Version: l.version}
-	for _, user := range l.users {
+// NewEscrowRefusal returns the ESCROW_REQUIRED error for the result of [View.ListEscrowUsers].
+func NewEscrowRefusal(list *grouppb.PendingDeposit, cache *RecipientCache) *korvelv1.Error {
+	recipients := &korvelv1.EscrowRecipients{Version: list.RecipientsVersion}
+	for _, user := range list.Users {
 		keys := cache.listRecipients(user)
 		recipients.Keys = append(recipients.Keys, keys...)
 		recipients.Users = append(recipients.Users,
-			&korvelv1.EvictedUser{User: user.name, EvictionSequence: user.evictionSequence, KeyCount: uint32(len(keys))})
+			&korvelv1.EvictedUser{User: user.Name, EvictionSequence: user.EvictionSequence, KeyCount: uint32(len(keys))})
 	}
 	refusal := korvelv1.Errorf(korvelv1.Error_ESCROW_REQUIRED, "the epoch's keys are not deposited for the evicted users")
 	refusal.EscrowRecipients = recipients
@@ -95,14 +109,14 @@ func (l *EscrowUsers) NewRefusal(cache *RecipientCache) *korvelv1.Error {
 }
 
 // BuildDeposit returns the command for request, without the padding, or nil if request is outdated.
-func (l *EscrowUsers) BuildDeposit(request *korvelv1.DepositEscrowRequest) (*grouppb.DepositEscrow, error) {
+func BuildDeposit(list *grouppb.PendingDeposit, request *korvelv1.DepositEscrowRequest) (*grouppb.DepositEscrow, error) {
 	err := checkSize("message_keys", request.MessageKeys, maxMessageKeysBytes)
-	if err != nil || request.RecipientsVersion != l.version {
+	if err != nil || request.RecipientsVersion != list.RecipientsVersion {
 		return nil, err
 	}
 	expectedCount := 0
-	for _, user := range l.users {
-		expectedCount += escrow.CountRecipients(len(user.deviceKeys))
+	for _, user := range list.Users {
+		expectedCount += escrow.CountRecipients(len(user.DeviceKeys))
 	}
 	if len(request.WrappedKeys) != expectedCount {
 		return nil, newInvalidError("wrapped_keys has %d elements, expected %d", len(request.WrappedKeys), expectedCount)
@@ -113,18 +127,33 @@ func (l *EscrowUsers) BuildDeposit(request *korvelv1.DepositEscrowRequest) (*gro
 		}
 	}
 	row, remaining := &grouppb.Escrow{MessageKeys: request.MessageKeys}, request.WrappedKeys
-	for _, user := range l.users {
-		row.DeviceKeys = append(row.DeviceKeys, user.deviceKeys...)
-		row.WrappedKeys = append(row.WrappedKeys, remaining[:len(user.deviceKeys)]...)
-		remaining = remaining[escrow.CountRecipients(len(user.deviceKeys)):]
+	for _, user := range list.Users {
+		row.DeviceKeys = append(row.DeviceKeys, user.DeviceKeys...)
+		row.WrappedKeys = append(row.WrappedKeys, remaining[:len(user.DeviceKeys)]...)
+		remaining = remaining[escrow.CountRecipients(len(user.DeviceKeys)):]
 	}
-	return &grouppb.DepositEscrow{Epoch: request.Epoch, RecipientsVersion: l.version, Escrow: row}, nil
+	return &grouppb.DepositEscrow{Epoch: request.Epoch, RecipientsVersion: list.RecipientsVersion, Escrow: row}, nil
+}
+
+// acceptsDeposit reports whether epoch accepts messages and needs a deposit for recipientsVersion.
+func (v *View) acceptsDeposit(group *groupState, epoch, recipientsVersion uint64) bool {
+	return group != nil && group.RecipientsVersion == recipientsVersion && epoch <= group.Epoch &&
+		group.checkMessageEpoch(epoch) == nil && v.needsDeposit(group, epoch)
+}
+
+func (t *transaction) applyDeferDeposit(id ID, pending *grouppb.PendingDeposit) {
+	if group := t.loadGroup(id); t.acceptsDeposit(group, pending.Epoch, pending.RecipientsVersion) {
+		t.saveRow(buildPendingDepositKey(id, pending.Epoch), pending)
+		group.LastPendingDepositEpoch = max(group.LastPendingDepositEpoch, pending.Epoch)
+		t.saveGroup(group)
+	}
 }
 
 func (t *transaction) applyDepositEscrow(id ID, command *grouppb.DepositEscrow) {
-	group := t.loadGroup(id)
-	if group == nil || group.EscrowUserCount == 0 || group.RecipientsVersion != command.RecipientsVersion ||
-		command.Epoch > group.Epoch || group.checkMessageEpoch(command.Epoch) != nil || t.hasEscrow(group, command.Epoch) {
+	group, pending := t.loadGroup(id), t.GetPendingDeposit(id, command.Epoch)
+	if pending != nil && pending.RecipientsVersion == command.RecipientsVersion {
+		t.store.Delete(buildPendingDepositKey(id, command.Epoch))
+	} else if !t.acceptsDeposit(group, command.Epoch, command.RecipientsVersion) {
 		return
 	}
 	t.saveRow(escrowTable.buildNumberKey(id, command.Epoch), command.Escrow)
@@ -148,7 +177,7 @@ func (v *View) GetEscrow(id ID, user string, deviceKey []byte, epoch uint64) (*k
 
 // queueEscrowExpiry follows each commit. A deposit expires with the last message that its epoch could accept.
 func (t *transaction) queueEscrowExpiry(group *groupState) {
-	if group.LastEscrowEpoch > 0 && group.Epoch-group.LastEscrowEpoch <= korvelv1.MessageEpochWindow+1 {
+	if last := group.getLastDepositEpoch(); last > 0 && group.Epoch-last <= korvelv1.MessageEpochWindow+1 {
 		key := buildExpiryKey(t.loadCounters().Clock, group.id, escrowTable)
 		t.store.Set(key, binary.BigEndian.AppendUint64(nil, group.getFirstOpenEpoch()))
 	}

@@ -50,6 +50,12 @@ func attachHint(command, hint []byte) []byte {
 	return binary.BigEndian.AppendUint16(append(command, hint...), uint16(len(hint)))
 }
 
+// CopyWithoutHint returns a proposed message command in the form in which it can be screened again.
+func CopyWithoutHint(command []byte) []byte {
+	message, _ := splitHint(command)
+	return append([]byte{messageCommandFormat}, message[1:]...)
+}
+
 func splitHint(command []byte) (message, hint []byte) {
 	if command[0] != hintedMessageFormat {
 		return command, nil

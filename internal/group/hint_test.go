@@ -1,6 +1,7 @@
 package group_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/group/grouptest"
+	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -18,7 +20,7 @@ import (
 func screenMessage(leader *group.Machine, store shard.Reader, id group.ID, user string, command []byte) (screened []byte) {
 	_ = group.ReadSnapshot(store, func(view *group.View) error {
 		if screened = leader.ScreenInCache(slices.Clone(command), func() bool { return view.HasLeaf(id, user) }); screened == nil {
-			screening, _ := view.ScreenMessage(slices.Clone(command))
+			screening, _ := view.ScreenMessage(slices.Clone(command), true)
 			screened = screening.Command
 		}
 		return nil
@@ -116,5 +118,22 @@ func TestHintedMessageOfAnUncachedGroupReadsNoRow(t *testing.T) {
 	command := screenMessage(newMachine(0), g.store, g.id, "user1", encodeMessageInEpoch(g.id, 1, "user1", 0, 0, 2))
 	if result := follower.Apply(writeOnlyStore{g.store, t}, command).(*group.Result); result.Sequence != 3 {
 		t.Errorf("sequence %d and error %v, expected sequence 3", result.Sequence, result.Err)
+	}
+}
+
+// A new leader proposes a message of an epoch that it has not applied yet without screening it.
+func TestApplyRefusesAMessageThatAnEvictedUserCouldNotRead(t *testing.T) {
+	g, machine := newTestGroup(3), newMachine(1<<20)
+	seal := &servicepb.SealRequest{User: "user2", RevocationCount: 1, DeviceKeys: [][]byte{{1}}}
+	eviction := &grouppb.Commit{
+		Record:  &korvelv1.Record{Kind: korvelv1.Record_COMMIT, Epoch: 1, User: "user1"},
+		Next:    &grouppb.Epoch{},
+		Changes: []*grouppb.MemberChange{{User: "user2", State: korvelv1.Membership_EVICTED}},
+	}
+	machine.Apply(g.store, grouptest.Must(group.EncodeCommand(&grouppb.Command{Body: &grouppb.Command_Seal{Seal: seal}})))
+	machine.Apply(g.store, encodeAdmission(g.id, &group.Admission{Command: eviction}))
+	result := machine.Apply(g.store, encodeMessageInEpoch(g.id, 2, "user1", 0, 0, 3)).(*group.Result)
+	if !errors.Is(result.Err, group.ErrDepositRequired) {
+		t.Errorf("sequence %d and error %v, expected ErrDepositRequired", result.Sequence, result.Err)
 	}
 }

@@ -143,6 +143,8 @@ func (t *transaction) applyCommand(command *grouppb.Command) error {
 		t.applySealBudget(id, body.SealBudget)
 	case *grouppb.Command_DepositEscrow:
 		t.applyDepositEscrow(id, body.DepositEscrow)
+	case *grouppb.Command_DeferDeposit:
+		t.applyDeferDeposit(id, body.DeferDeposit)
 	case *grouppb.Command_Restore:
 		t.applyRestoreStep(body.Restore)
 	case *grouppb.Command_FinishRebuild:
@@ -213,7 +215,7 @@ func (t *transaction) deleteRange(start, end []byte, isKept func(value []byte) b
 
 // appendHandshake appends a record that is not a message and returns its sequence.
 func (t *transaction) appendHandshake(group *groupState, record *korvelv1.Record, leafReferences []byte) uint64 {
-	record.Sequence = t.appendEncodedRecord(group, appendRecord(nil, record, nil, leafReferences), 0)
+	record.Sequence = t.appendEncodedRecord(group, appendRecord(nil, record, 0, nil, leafReferences), fingerprint{})
 	t.result.Records = append(t.result.Records, record)
 	return record.Sequence
 }
@@ -221,9 +223,9 @@ func (t *transaction) appendHandshake(group *groupState, record *korvelv1.Record
 // maxReusedBufferBytes keeps one large commit from being retained as the value buffer.
 const maxReusedBufferBytes = 64 << 10
 
-func (t *transaction) appendEncodedRecord(group *groupState, encoded []byte, fingerprint uint32) uint64 {
+func (t *transaction) appendEncodedRecord(group *groupState, encoded []byte, appended fingerprint) uint64 {
 	m, clock := t.machine, t.loadCounters().Clock
-	group.advanceHead(fingerprint)
+	group.advanceHead(appended)
 	m.keyBuffer = binary.BigEndian.AppendUint64(recordTable.appendPrefix(m.keyBuffer[:0], group.id), group.head)
 	value := append(binary.BigEndian.AppendUint32(m.valueBuffer[:0], clock), encoded[4:]...)
 	t.store.Set(m.keyBuffer, value)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"korvel.example/korvel/internal/group"
@@ -28,8 +29,12 @@ func encodeMessage(id group.ID, user string, generation, content int, cursor uin
 }
 
 func encodeMessageInEpoch(id group.ID, epoch uint64, user string, generation, content int, cursor uint64) []byte {
+	return grouptest.Must(group.EncodeMessage(id, user, nil, buildSendRequest(id, epoch, generation, content, cursor)))
+}
+
+func buildSendRequest(id group.ID, epoch uint64, generation, content int, cursor uint64) *korvelv1.SendRequest {
 	message := mls.Message{Private: &mls.PrivateMessage{GroupID: id[:], Epoch: epoch, ContentType: mls.ContentApplication, Ciphertext: fmt.Append(nil, generation, content)}}
-	return grouptest.Must(group.EncodeMessage(id, user, &korvelv1.SendRequest{Message: message.Marshal(), GenerationId: fmt.Append(nil, generation), AfterSequence: cursor}))
+	return &korvelv1.SendRequest{Message: message.Marshal(), GenerationId: fmt.Append(nil, generation), AfterSequence: cursor}
 }
 
 func copyRows(store shard.Reader) map[string]string {
@@ -44,6 +49,7 @@ func TestDuplicateDetectionMatchesAModelWithAnyCache(t *testing.T) {
 	type generation struct {
 		cursor, sequence uint64
 		content          int
+		senderTag        uint32
 	}
 	random, authority := rand.New(rand.NewPCG(1, 2)), grouptest.NewAuthority()
 	admitter, member := group.NewAdmitter(authority.IssuerKeys, authority.SenderKey), authority.NewMember("user")
@@ -67,15 +73,25 @@ func TestDuplicateDetectionMatchesAModelWithAnyCache(t *testing.T) {
 	for range 5000 {
 		groupIndex, content := random.IntN(groupCount), random.IntN(2)
 		id, used := group.ID{byte(groupIndex)}, generations[groupIndex]
+		encode := func(number int, g generation) []byte {
+			request := buildSendRequest(id, 0, number, content, g.cursor)
+			request.SenderTag = g.senderTag
+			return grouptest.Must(group.EncodeMessage(id, member.User, nil, request))
+		}
 		if len(used) == 0 || random.IntN(2) == 0 {
 			head := uint64(len(used) + 1)
 			next := generation{cursor: head - random.Uint64N(min(head, 8)), sequence: head + 1, content: content}
-			applyEverywhere(encodeMessage(id, member.User, len(used), content, next.cursor), next.sequence, 0)
+			next.senderTag = 2 * uint32(max(0, random.IntN(12)-9))
+			if slices.ContainsFunc(used[next.cursor-1:], func(g generation) bool { return g.senderTag != next.senderTag }) {
+				applyEverywhere(encode(len(used), next), 0, korvelv1.Error_DUPLICATE_GENERATION)
+				continue
+			}
+			applyEverywhere(encode(len(used), next), next.sequence, 0)
 			generations[groupIndex] = append(used, next)
 		} else if number := random.IntN(len(used)); content == used[number].content {
-			applyEverywhere(encodeMessage(id, member.User, number, content, used[number].cursor), used[number].sequence, 0)
+			applyEverywhere(encode(number, used[number]), used[number].sequence, 0)
 		} else {
-			applyEverywhere(encodeMessage(id, member.User, number, content, used[number].cursor), 0, korvelv1.Error_DUPLICATE_GENERATION)
+			applyEverywhere(encode(number, used[number]), 0, korvelv1.Error_DUPLICATE_GENERATION)
 		}
 	}
 	if expected := copyRows(stores[0]); !maps.Equal(copyRows(stores[1]), expected) || !maps.Equal(copyRows(stores[2]), expected) {

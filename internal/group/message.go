@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -19,7 +21,7 @@ const (
 )
 
 // EncodeMessage checks the shape of a message and returns the command that appends it.
-func EncodeMessage(id ID, user string, request *korvelv1.SendRequest) ([]byte, error) {
+func EncodeMessage(id ID, user string, deviceKey []byte, request *korvelv1.SendRequest) ([]byte, error) {
 	generationID := request.GenerationId
 	if err := cmp.Or(checkSize("message", request.Message, korvelv1.MaxMessageBytes),
 		checkSize("generation_id", generationID, maxGenerationIDBytes)); err != nil {
@@ -41,7 +43,15 @@ func EncodeMessage(id ID, user string, request *korvelv1.SendRequest) ([]byte, e
 	command := make([]byte, 0, messageHeaderBytes+recordOverheadBytes+len(user)+len(generationID)+len(request.Message)+typicalHintBytes)
 	command = binary.BigEndian.AppendUint64(append(append(command, messageCommandFormat), id[:]...), request.AfterSequence)
 	record := korvelv1.Record{Kind: korvelv1.Record_MESSAGE, Epoch: message.Private.Epoch, User: user, Body: request.Message}
-	return appendRecord(command, &record, generationID, nil), nil
+	return appendRecord(command, &record, computeSenderTag(request.SenderTag, deviceKey), generationID, nil), nil
+}
+
+// computeSenderTag is never zero, and no requestedTag gives the tag of a client that sets none.
+func computeSenderTag(requestedTag uint32, deviceKey []byte) uint32 {
+	if requestedTag != 0 {
+		return requestedTag | 1
+	}
+	return uint32(xxhash.Sum64(deviceKey))<<2 | 2
 }
 
 func (v *View) parseMessageCommand(command []byte) (id ID, cursor uint64, message storedRecord) {
@@ -81,7 +91,15 @@ func (t *transaction) applyMessage(command []byte) (err error) {
 	if err := group.checkMessageEpoch(message.epoch); err != nil {
 		return err
 	}
-	t.result.GroupID, t.result.message = id, command[messageHeaderBytes:]
+	encoded := command[messageHeaderBytes:]
+	if t.needsDeposit(group, message.epoch) {
+		if !t.hasPendingDeposit(id, message.epoch) {
+			return ErrDepositRequired
+		}
+		encoded = bytes.Clone(encoded)
+		encoded[recordKindOffset] |= needsDepositFlag
+	}
+	t.result.GroupID, t.result.message = id, encoded
 	t.result.Sequence = t.appendEncodedRecord(group, t.result.message, message.computeFingerprint())
 	return nil
 }
@@ -107,9 +125,9 @@ func (t *transaction) findRecentCopy(group *groupState, cursor uint64, message *
 		group.fingerprints = slices.Insert(group.fingerprints, 0, t.readFingerprints(group.id, cursor+1, count-len(group.fingerprints))...)
 		t.machine.cacheGroup(group)
 	}
-	fingerprint := message.computeFingerprint()
+	searched := message.computeFingerprint()
 	for remaining := group.fingerprints[len(group.fingerprints)-count:]; ; {
-		index := slices.Index(remaining, fingerprint)
+		index := slices.IndexFunc(remaining, searched.mayConflict)
 		if index < 0 {
 			return 0, nil
 		}
@@ -121,8 +139,8 @@ func (t *transaction) findRecentCopy(group *groupState, cursor uint64, message *
 	}
 }
 
-func (v *View) readFingerprints(id ID, first uint64, count int) []uint32 {
-	fingerprints := make([]uint32, count)
+func (v *View) readFingerprints(id ID, first uint64, count int) []fingerprint {
+	fingerprints := make([]fingerprint, count)
 	v.scanRecords(id, first, first+uint64(count)-1, func(sequence uint64, encoded []byte) bool {
 		record := v.parseRecord(encoded)
 		fingerprints[sequence-first] = record.computeFingerprint()
@@ -132,17 +150,21 @@ func (v *View) readFingerprints(id ID, first uint64, count int) []uint32 {
 }
 
 // findCopy returns the sequence of a copy of message in [first, last], zero if there is none, or
-// an error if a different message of the same user has its generation ID.
+// an error if another message may have invalidated its key. The service cannot verify a generation ID,
+// so that applies to every message from another holder of the leaf. See journal/duplicate-messages.md.
 func (v *View) findCopy(id ID, first, last uint64, message storedRecord) (copySequence uint64, err error) {
 	v.scanRecords(id, first, last, func(sequence uint64, encoded []byte) bool {
 		record := v.parseRecord(encoded)
-		if !bytes.Equal(record.generationID, message.generationID) || !bytes.Equal(record.user, message.user) {
+		isSameGeneration := bytes.Equal(record.generationID, message.generationID)
+		if record.epoch != message.epoch || !bytes.Equal(record.user, message.user) ||
+			!isSameGeneration && !isOtherSender(record.senderTag, message.senderTag) {
 			return true
 		}
 		if bytes.Equal(record.body, message.body) {
 			copySequence = sequence
 		} else {
-			err = korvelv1.Errorf(korvelv1.Error_DUPLICATE_GENERATION, "record %d has generation_id %x", sequence, message.generationID)
+			err = korvelv1.Errorf(korvelv1.Error_DUPLICATE_GENERATION,
+				"record %d follows after_sequence, and has generation_id %x or is a sibling's", sequence, message.generationID)
 		}
 		return false
 	})
@@ -181,7 +203,8 @@ func (m *Machine) AdvanceCachedCursor(command []byte) (advanced []byte) {
 	id, cursor, message := new(View).parseMessageCommand(command) // Apply has parsed it.
 	group, found := m.groups.Get(id)
 	if !found || cursor+1 < group.FirstSequence || group.head-cursor > uint64(len(group.fingerprints)) ||
-		slices.Contains(group.fingerprints[len(group.fingerprints)-int(group.head-cursor):], message.computeFingerprint()) {
+		slices.ContainsFunc(group.fingerprints[len(group.fingerprints)-int(group.head-cursor):],
+			message.computeFingerprint().mayConflict) {
 		return nil
 	}
 	return replaceCursor(command, group.head)

@@ -1,6 +1,9 @@
 package group
 
-import korvelv1 "korvel.example/korvel/proto/korvel/v1"
+import (
+	"korvel.example/korvel/internal/group/grouppb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
 
 // The leader screens each message against applied state, so that a ciphertext which a revoked device
 // can decrypt reaches no Raft log. Apply repeats the checks for a message that races a seal or a commit.
@@ -60,12 +63,12 @@ type Screening struct {
 	Command []byte
 	// CopySequence is that of an accepted copy of the message.
 	CopySequence uint64
-	// NeedsEscrow means that evicted users could not read the message.
-	NeedsEscrow bool
+	// EscrowUsers, if not nil, could not read the message.
+	EscrowUsers *grouppb.PendingDeposit
 }
 
 // ScreenMessage returns only final refusals, which are therefore right even on a deposed leader.
-func (v *View) ScreenMessage(command []byte) (Screening, error) {
+func (v *View) ScreenMessage(command []byte, canDeposit bool) (Screening, error) {
 	id, cursor, message := v.parseMessageCommand(command)
 	group := v.readGroup(id)
 	if group == nil || message.epoch > group.Epoch {
@@ -73,7 +76,8 @@ func (v *View) ScreenMessage(command []byte) (Screening, error) {
 	}
 	refusal := group.checkMessageEpoch(message.epoch)
 	isMember := v.HasLeaf(id, string(message.user))
-	if refusal == nil && (group.EscrowUserCount == 0 || v.hasEscrow(group, message.epoch)) || cursor > group.head {
+	needsDeposit := v.needsDeposit(group, message.epoch) && (canDeposit || !v.hasPendingDeposit(id, message.epoch))
+	if refusal == nil && !needsDeposit || cursor > group.head {
 		if refusal == nil && isMember {
 			command = attachHint(command, group.encodeHint(nil, v.reader.GetAppliedIndex()))
 		}
@@ -89,5 +93,8 @@ func (v *View) ScreenMessage(command []byte) (Screening, error) {
 		}
 		return Screening{}, NewNotMemberError(id, string(message.user))
 	}
-	return Screening{Command: command, NeedsEscrow: refusal == nil}, refusal
+	if refusal != nil {
+		return Screening{}, refusal
+	}
+	return Screening{Command: command, EscrowUsers: v.ListEscrowUsers(id, message.epoch)}, nil
 }

@@ -93,6 +93,7 @@ func (v *View) appendRecords(response *korvelv1.FetchResponse, id ID, first, las
 			return false
 		}
 		stored := v.readRecord(id, bytes.Clone(encoded))
+		stored.needsDeposit = stored.needsDeposit && v.hasPendingDeposit(id, stored.epoch)
 		record := stored.fillRecord(&korvelv1.Record{}, sequence)
 		if remainingBytes -= record.SizeVT(); isOptional && remainingBytes < 0 {
 			return false

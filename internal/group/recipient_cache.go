@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"korvel.example/korvel/internal/escrow"
+	"korvel.example/korvel/internal/group/grouppb"
 )
 
 const (
@@ -27,13 +28,13 @@ func NewRecipientCache(senderKey ed25519.PrivateKey) *RecipientCache {
 	return &RecipientCache{paddingSecret: senderKey.Seed(), entries: NewCache[[][]byte](recipientCacheBytes)}
 }
 
-func (c *RecipientCache) listRecipients(user escrowUser) [][]byte {
-	digest := ID(hashAttempt(user.name, user.deviceKeys...))
+func (c *RecipientCache) listRecipients(user *grouppb.PendingDeposit_User) [][]byte {
+	digest := ID(hashAttempt(user.Name, user.DeviceKeys...))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	keys, found := c.entries.Get(digest)
 	if !found {
-		keys = escrow.ListRecipients(c.paddingSecret, user.name, user.deviceKeys)
+		keys = escrow.ListRecipients(c.paddingSecret, user.Name, user.DeviceKeys)
 		c.entries.Put(digest, keys, cachedRecipientBytes*len(keys))
 	}
 	return keys

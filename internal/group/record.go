@@ -14,10 +14,13 @@ import (
 // storedRecord is the row of a record. Its slices alias the encoding.
 type storedRecord struct {
 	// clock is the shard's clock at the append. It comes first so that Apply can overwrite it.
-	clock        uint32
-	kind         korvelv1.Record_Kind
-	epoch        uint64
-	unixMs       uint64
+	clock  uint32
+	kind   korvelv1.Record_Kind
+	epoch  uint64
+	unixMs uint64
+	// senderTag identifies the process that sent a message. It is zero in format version 1.
+	senderTag    uint32
+	needsDeposit bool
 	user         []byte
 	generationID []byte
 	externalPub  []byte
@@ -29,18 +32,29 @@ type storedRecord struct {
 }
 
 const (
-	recordOverheadBytes = 4 + 1 + 8 + 5*4
-	// hasTimeFlag in the kind's byte means that unixMs follows the epoch. Format version 1 never sets it.
-	hasTimeFlag = 0x80
+	recordOverheadBytes = 4 + 1 + 8 + 4 + 5*4
+	recordKindOffset    = 4
 )
 
-func appendRecord(dst []byte, record *korvelv1.Record, generationID, leafReferences []byte) []byte {
+// Flags in the kind's byte, which format version 1 never sets.
+const (
+	hasTimeFlag      = 0x80 // unixMs follows the epoch.
+	hasSenderTagFlag = 0x40 // senderTag precedes the user.
+	needsDepositFlag = 0x20
+	recordKindMask   = 0x1f
+)
+
+func appendRecord(dst []byte, record *korvelv1.Record, senderTag uint32, generationID, leafReferences []byte) []byte {
 	dst = append(dst, 0, 0, 0, 0, byte(record.Kind))
 	kindIndex := len(dst) - 1
 	dst = binary.BigEndian.AppendUint64(dst, record.Epoch)
 	if record.UnixMs != 0 {
 		dst[kindIndex] |= hasTimeFlag
 		dst = binary.BigEndian.AppendUint64(dst, uint64(record.UnixMs))
+	}
+	if senderTag != 0 {
+		dst[kindIndex] |= hasSenderTagFlag
+		dst = binary.BigEndian.AppendUint32(dst, senderTag)
 	}
 	dst = append(wire.AppendVarint(dst, len(record.User)), record.User...)
 	dst = wire.AppendVector(wire.AppendVector(dst, generationID), record.ExternalPub)
@@ -55,24 +69,39 @@ func parseRecord(encoded []byte) (record storedRecord, err error) {
 	input, kind := cryptobyte.String(encoded), uint8(0)
 	if !input.ReadUint32(&record.clock) || !input.ReadUint8(&kind) || !input.ReadUint64(&record.epoch) ||
 		kind&hasTimeFlag != 0 && !input.ReadUint64(&record.unixMs) ||
+		kind&hasSenderTagFlag != 0 && !input.ReadUint32(&record.senderTag) ||
 		!wire.ReadVector(&input, &record.user) || !wire.ReadVector(&input, &record.generationID) ||
 		!wire.ReadVector(&input, &record.externalPub) || !wire.ReadVector(&input, &record.proposals) ||
 		!wire.ReadVector(&input, &record.leafReferences) {
 		return storedRecord{}, fmt.Errorf("%w: record of %d bytes", ErrUnreadable, len(encoded))
 	}
-	record.kind, record.body = korvelv1.Record_Kind(kind&^hasTimeFlag), input
+	record.kind, record.needsDeposit = korvelv1.Record_Kind(kind&recordKindMask), kind&needsDepositFlag != 0
+	record.body = input
 	return record, nil
 }
 
-// computeFingerprint is equal for two messages with the same sender and generation ID.
-func (r *storedRecord) computeFingerprint() uint32 {
-	return uint32(xxhash.Sum64(r.generationID) + xxhash.Sum64(r.user))
+// fingerprint summarises a message for the search for duplicates.
+type fingerprint struct {
+	// ratchetHash covers the user and the epoch.
+	ratchetHash, generationHash, senderTag uint32
 }
+
+func (r *storedRecord) computeFingerprint() fingerprint {
+	return fingerprint{uint32(xxhash.Sum64(r.user) + r.epoch), uint32(xxhash.Sum64(r.generationID)), r.senderTag}
+}
+
+// mayConflict is true for any two messages of which findCopy takes one as a copy of the other, or as a conflict.
+func (f fingerprint) mayConflict(other fingerprint) bool {
+	return f.ratchetHash == other.ratchetHash &&
+		(f.generationHash == other.generationHash || isOtherSender(f.senderTag, other.senderTag))
+}
+
+func isOtherSender(tag, otherTag uint32) bool { return tag != otherTag && tag != 0 && otherTag != 0 }
 
 func (r *storedRecord) fillRecord(record *korvelv1.Record, sequence uint64) *korvelv1.Record {
 	*record = korvelv1.Record{
 		Sequence: sequence, Kind: r.kind, Epoch: r.epoch, User: string(r.user), Body: r.body, ExternalPub: r.externalPub,
-		UnixMs: int64(r.unixMs),
+		UnixMs: int64(r.unixMs), NeedsDeposit: r.needsDeposit,
 	}
 	var proposal []byte
 	for input := cryptobyte.String(r.proposals); !input.Empty() && wire.ReadVector(&input, &proposal); {

@@ -111,7 +111,7 @@ func (t *transaction) restoreGroup(group *groupState, start uint64) {
 	t.recordError(err)
 	group.head, group.fingerprints = start-1, group.fingerprints[:0]
 	record := &korvelv1.Record{Kind: korvelv1.Record_RESTORE, Epoch: group.Epoch, Body: body}
-	t.appendEncodedRecord(group, appendRecord(nil, record, nil, nil), 0)
+	t.appendEncodedRecord(group, appendRecord(nil, record, 0, nil, nil), fingerprint{})
 	t.saveGroup(group)
 }
 

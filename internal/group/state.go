@@ -23,11 +23,11 @@ type groupState struct {
 	head uint64
 	// fingerprints has one entry for each of the latest records, ending at head. Its capacity
 	// grows only when a sender's cursor is further behind.
-	fingerprints []uint32
+	fingerprints []fingerprint
 	// senders holds the sorted name hashes of a subset of the present members.
 	senders            []uint64
 	inlineSenders      [4]uint64
-	inlineFingerprints [16]uint32
+	inlineFingerprints [16]fingerprint
 	id                 ID
 	grouppb.Group
 }
@@ -55,17 +55,17 @@ func (g *groupState) getPosition() Position {
 }
 
 func (g *groupState) estimateBytes() int {
-	const fixedBytes = 300
-	return fixedBytes + 4*cap(g.fingerprints) + 8*cap(g.senders)
+	const fixedBytes = 440
+	return fixedBytes + 8*cap(g.fingerprints) + 8*cap(g.senders)
 }
 
 // advanceHead accounts for a new record. A full fingerprints slice keeps its newer half.
-func (g *groupState) advanceHead(fingerprint uint32) {
+func (g *groupState) advanceHead(appended fingerprint) {
 	g.head++
 	if count := len(g.fingerprints); count == cap(g.fingerprints) {
 		g.fingerprints = append(g.fingerprints[:0], g.fingerprints[count/2:]...)
 	}
-	g.fingerprints = append(g.fingerprints, fingerprint)
+	g.fingerprints = append(g.fingerprints, appended)
 }
 
 // reserveFingerprints makes the group keep at least twice count fingerprints from now on.

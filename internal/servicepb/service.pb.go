@@ -92,9 +92,9 @@ type Caller struct {
 	// The request waited so long in the gateway that the device has probably advanced beyond its cursor.
 	IsDelayed bool `protobuf:"varint,15,opt,name=is_delayed,json=isDelayed,proto3" json:"is_delayed,omitempty"`
 	// As in AuthenticateRequest.
-	ReadsDeposits bool `protobuf:"varint,14,opt,name=reads_deposits,json=readsDeposits,proto3" json:"reads_deposits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HandlesDeposits bool `protobuf:"varint,14,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Caller) Reset() {
@@ -169,9 +169,9 @@ func (x *Caller) GetIsDelayed() bool {
 	return false
 }
 
-func (x *Caller) GetReadsDeposits() bool {
+func (x *Caller) GetHandlesDeposits() bool {
 	if x != nil {
-		return x.ReadsDeposits
+		return x.HandlesDeposits
 	}
 	return false
 }
@@ -1211,9 +1211,11 @@ type DeviceState struct {
 	// The shard's lease cursor at the time of the read.
 	Cursor uint64 `protobuf:"varint,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Set for an active device.
-	Organization  string `protobuf:"bytes,10,opt,name=organization,proto3" json:"organization,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Organization string `protobuf:"bytes,10,opt,name=organization,proto3" json:"organization,omitempty"`
+	// The caller has not set handles_deposits, but an earlier session of its device has.
+	HandlesDeposits bool `protobuf:"varint,14,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeviceState) Reset() {
@@ -1279,6 +1281,13 @@ func (x *DeviceState) GetOrganization() string {
 		return x.Organization
 	}
 	return ""
+}
+
+func (x *DeviceState) GetHandlesDeposits() bool {
+	if x != nil {
+		return x.HandlesDeposits
+	}
+	return false
 }
 
 // HeadsRequest holds topics of one shard. A gateway sends millions after another has failed, so groups
@@ -1607,7 +1616,7 @@ var File_internal_servicepb_service_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\n" +
-	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1einternal/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xf6\x01\n" +
+	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1einternal/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xfa\x01\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -1617,8 +1626,8 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\forganization\x18\n" +
 	" \x01(\tR\forganization\x12\x1d\n" +
 	"\n" +
-	"is_delayed\x18\x0f \x01(\bR\tisDelayed\x12%\n" +
-	"\x0ereads_deposits\x18\x0e \x01(\bR\rreadsDeposits\"m\n" +
+	"is_delayed\x18\x0f \x01(\bR\tisDelayed\x12)\n" +
+	"\x10handles_deposits\x18\x0e \x01(\bR\x0fhandlesDeposits\"m\n" +
 	"\rDeviceRequest\x12.\n" +
 	"\x06caller\x18\x01 \x01(\v2\x16.korvel.service.CallerR\x06caller\x12,\n" +
 	"\arequest\x18\x02 \x01(\v2\x12.korvel.v1.RequestR\arequest\"s\n" +
@@ -1707,14 +1716,15 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x127\n" +
 	"\arevoked\x18\x02 \x03(\v2\x1d.korvel.service.RevokedDeviceR\arevoked\x12\x17\n" +
 	"\aterm_ms\x18\x03 \x01(\rR\x06termMs\x12%\n" +
-	"\x0ereset_sessions\x18\x04 \x01(\bR\rresetSessions\"\xcb\x01\n" +
+	"\x0ereset_sessions\x18\x04 \x01(\bR\rresetSessions\"\xf6\x01\n" +
 	"\vDeviceState\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\x12\"\n" +
 	"\forganization\x18\n" +
-	" \x01(\tR\forganization\"\x8d\x01\n" +
+	" \x01(\tR\forganization\x12)\n" +
+	"\x10handles_deposits\x18\x0e \x01(\bR\x0fhandlesDeposits\"\x8d\x01\n" +
 	"\fHeadsRequest\x12\x14\n" +
 	"\x05users\x18\x01 \x03(\tR\x05users\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x01(\fR\bgroupIds\x12'\n" +

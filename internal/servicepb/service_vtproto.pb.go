@@ -31,7 +31,7 @@ func (m *Caller) CloneVT() *Caller {
 	r.Administrator = m.Administrator
 	r.Organization = m.Organization
 	r.IsDelayed = m.IsDelayed
-	r.ReadsDeposits = m.ReadsDeposits
+	r.HandlesDeposits = m.HandlesDeposits
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -489,6 +489,7 @@ func (m *DeviceState) CloneVT() *DeviceState {
 	r.RevocationCount = m.RevocationCount
 	r.Cursor = m.Cursor
 	r.Organization = m.Organization
+	r.HandlesDeposits = m.HandlesDeposits
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -707,9 +708,9 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.ReadsDeposits {
+	if m.HandlesDeposits {
 		i--
-		if m.ReadsDeposits {
+		if m.HandlesDeposits {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1793,6 +1794,16 @@ func (m *DeviceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HandlesDeposits {
+		i--
+		if m.HandlesDeposits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.Organization) > 0 {
 		i -= len(m.Organization)
 		copy(dAtA[i:], m.Organization)
@@ -2235,7 +2246,7 @@ func (m *Caller) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ReadsDeposits {
+	if m.HandlesDeposits {
 		n += 2
 	}
 	if m.IsDelayed {
@@ -2673,6 +2684,9 @@ func (m *DeviceState) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HandlesDeposits {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2991,7 +3005,7 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 14:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadsDeposits", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HandlesDeposits", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3008,7 +3022,7 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.ReadsDeposits = bool(v != 0)
+			m.HandlesDeposits = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsDelayed", wireType)
@@ -5552,6 +5566,26 @@ func (m *DeviceState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Organization = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandlesDeposits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HandlesDeposits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2315,13 +2315,13 @@ func (x *Authentications) GetEntries() []*Authentication {
 }
 
 type Authentication struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	DeviceKey     []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
-	UnixMs        int64                  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	ReadsDeposits bool                   `protobuf:"varint,4,opt,name=reads_deposits,json=readsDeposits,proto3" json:"reads_deposits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	User            string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	DeviceKey       []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	UnixMs          int64                  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	HandlesDeposits bool                   `protobuf:"varint,4,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Authentication) Reset() {
@@ -2375,9 +2375,9 @@ func (x *Authentication) GetUnixMs() int64 {
 	return 0
 }
 
-func (x *Authentication) GetReadsDeposits() bool {
+func (x *Authentication) GetHandlesDeposits() bool {
 	if x != nil {
-		return x.ReadsDeposits
+		return x.HandlesDeposits
 	}
 	return false
 }
@@ -2832,13 +2832,13 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12,\n" +
 	"\x12removed_user_count\x18\x03 \x01(\rR\x10removedUserCount\"K\n" +
 	"\x0fAuthentications\x128\n" +
-	"\aentries\x18\x01 \x03(\v2\x1e.korvel.account.AuthenticationR\aentries\"\x83\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x1e.korvel.account.AuthenticationR\aentries\"\x87\x01\n" +
 	"\x0eAuthentication\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12%\n" +
-	"\x0ereads_deposits\x18\x04 \x01(\bR\rreadsDeposits\"\f\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12)\n" +
+	"\x10handles_deposits\x18\x04 \x01(\bR\x0fhandlesDeposits\"\f\n" +
 	"\n" +
 	"ExpireRows\"\x0f\n" +
 	"\rIndexAccounts\"\x82\x01\n" +

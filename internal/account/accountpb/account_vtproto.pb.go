@@ -1102,7 +1102,7 @@ func (m *Authentication) CloneVT() *Authentication {
 	r := new(Authentication)
 	r.User = m.User
 	r.UnixMs = m.UnixMs
-	r.ReadsDeposits = m.ReadsDeposits
+	r.HandlesDeposits = m.HandlesDeposits
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3714,9 +3714,9 @@ func (m *Authentication) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReadsDeposits {
+	if m.HandlesDeposits {
 		i--
-		if m.ReadsDeposits {
+		if m.HandlesDeposits {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -5012,7 +5012,7 @@ func (m *Authentication) SizeVT() (n int) {
 	if m.UnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
 	}
-	if m.ReadsDeposits {
+	if m.HandlesDeposits {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -10968,7 +10968,7 @@ func (m *Authentication) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadsDeposits", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HandlesDeposits", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -10985,7 +10985,7 @@ func (m *Authentication) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.ReadsDeposits = bool(v != 0)
+			m.HandlesDeposits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,7 +28,7 @@ func (b *authenticationBuffer) addCaller(caller *servicepb.Caller) {
 	defer b.mutex.Unlock()
 	if len(b.entries) < maxBufferedAuthentications {
 		b.entries = append(b.entries, &accountpb.Authentication{
-			User: caller.User, DeviceKey: caller.DeviceKey, UnixMs: time.Now().UnixMilli(), ReadsDeposits: caller.ReadsDeposits,
+			User: caller.User, DeviceKey: caller.DeviceKey, UnixMs: time.Now().UnixMilli(), HandlesDeposits: caller.HandlesDeposits,
 		})
 	}
 }

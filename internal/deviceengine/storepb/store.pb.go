@@ -377,10 +377,10 @@ type FormerMembers struct {
 	// Oldest first: 62 bits of the user's SHA-256 digest, and the user's state in the low two bits.
 	Entries     []uint64 `protobuf:"fixed64,1,rep,packed,name=entries,proto3" json:"entries,omitempty"`
 	IsTruncated bool     `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
-	// Progress.join_sequence at the latest deposit.
-	DepositJoinSequence uint64 `protobuf:"varint,3,opt,name=deposit_join_sequence,json=depositJoinSequence,proto3" json:"deposit_join_sequence,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The Progress.join_sequence for which the entries are valid.
+	JoinSequence  uint64 `protobuf:"varint,3,opt,name=join_sequence,json=joinSequence,proto3" json:"join_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FormerMembers) Reset() {
@@ -427,9 +427,9 @@ func (x *FormerMembers) GetIsTruncated() bool {
 	return false
 }
 
-func (x *FormerMembers) GetDepositJoinSequence() uint64 {
+func (x *FormerMembers) GetJoinSequence() uint64 {
 	if x != nil {
-		return x.DepositJoinSequence
+		return x.JoinSequence
 	}
 	return 0
 }
@@ -1065,11 +1065,11 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x0eencryption_key\x18\x02 \x01(\fR\rencryptionKey\x12#\n" +
 	"\rsealed_epochs\x18\x03 \x03(\fR\fsealedEpochs\"[\n" +
 	"\rEpochTransfer\x12J\n" +
-	"\x0freplaced_leaves\x18\x01 \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\"\x80\x01\n" +
+	"\x0freplaced_leaves\x18\x01 \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\"q\n" +
 	"\rFormerMembers\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\x06R\aentries\x12!\n" +
-	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x122\n" +
-	"\x15deposit_join_sequence\x18\x03 \x01(\x04R\x13depositJoinSequence\"\xfa\x02\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12#\n" +
+	"\rjoin_sequence\x18\x03 \x01(\x04R\fjoinSequence\"\xfa\x02\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +

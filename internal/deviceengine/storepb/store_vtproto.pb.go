@@ -192,7 +192,7 @@ func (m *FormerMembers) CloneVT() *FormerMembers {
 	}
 	r := new(FormerMembers)
 	r.IsTruncated = m.IsTruncated
-	r.DepositJoinSequence = m.DepositJoinSequence
+	r.JoinSequence = m.JoinSequence
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -800,8 +800,8 @@ func (m *FormerMembers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DepositJoinSequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DepositJoinSequence))
+	if m.JoinSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JoinSequence))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -1479,8 +1479,8 @@ func (m *FormerMembers) SizeVT() (n int) {
 	if m.IsTruncated {
 		n += 2
 	}
-	if m.DepositJoinSequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DepositJoinSequence))
+	if m.JoinSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.JoinSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2859,9 +2859,9 @@ func (m *FormerMembers) UnmarshalVT(dAtA []byte) error {
 			m.IsTruncated = bool(v != 0)
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DepositJoinSequence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinSequence", wireType)
 			}
-			m.DepositJoinSequence = 0
+			m.JoinSequence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2871,7 +2871,7 @@ func (m *FormerMembers) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DepositJoinSequence |= uint64(b&0x7F) << shift
+				m.JoinSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

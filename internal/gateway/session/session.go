@@ -31,8 +31,8 @@ type Session struct {
 	Owner     Owner
 	User      string
 	DeviceKey []byte
-	// ReadsDeposits is the field of the AuthenticateRequest.
-	ReadsDeposits bool
+	// HandlesDeposits is the field of the AuthenticateRequest, or of an earlier one with the same device key.
+	HandlesDeposits bool
 
 	lease        *lease
 	endCause     atomic.Pointer[korvelv1.Error]
@@ -84,6 +84,7 @@ func (s *Session) applyState(state *servicepb.DeviceState) error {
 	}
 	s.ObserveRevocations(state.RevocationCount, true)
 	s.organization = state.Organization
+	s.HandlesDeposits = s.HandlesDeposits || state.HandlesDeposits
 	s.isActive.Store(state.State == korvelv1.Device_ACTIVE)
 	if !s.IsActive() {
 		s.registerAsInactive()
@@ -116,7 +117,7 @@ func (s *Session) ReleaseWaiters() {
 // BuildCaller returns the identity with which the requests of s reach a shard.
 func (s *Session) BuildCaller() *servicepb.Caller {
 	return &servicepb.Caller{
-		User: s.User, DeviceKey: s.DeviceKey, RevocationCount: s.revocationCount.Load(), ReadsDeposits: s.ReadsDeposits,
+		User: s.User, DeviceKey: s.DeviceKey, RevocationCount: s.revocationCount.Load(), HandlesDeposits: s.HandlesDeposits,
 	}
 }
 

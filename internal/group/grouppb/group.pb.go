@@ -55,8 +55,10 @@ type Group struct {
 	Rebuild *Rebuild `protobuf:"bytes,30,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	// The number of the latest entry of the change log.
 	LastChangeNumber uint64 `protobuf:"varint,31,opt,name=last_change_number,json=lastChangeNumber,proto3" json:"last_change_number,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The highest epoch that has had a PendingDeposit.
+	LastPendingDepositEpoch uint64 `protobuf:"varint,40,opt,name=last_pending_deposit_epoch,json=lastPendingDepositEpoch,proto3" json:"last_pending_deposit_epoch,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -204,6 +206,13 @@ func (x *Group) GetRebuild() *Rebuild {
 func (x *Group) GetLastChangeNumber() uint64 {
 	if x != nil {
 		return x.LastChangeNumber
+	}
+	return 0
+}
+
+func (x *Group) GetLastPendingDepositEpoch() uint64 {
+	if x != nil {
+		return x.LastPendingDepositEpoch
 	}
 	return 0
 }
@@ -871,6 +880,77 @@ func (x *Escrow) GetWrappedKeys() [][]byte {
 	return nil
 }
 
+// PendingDeposit lists the evicted users for whom an epoch needs a deposit. It is a row from the first message
+// of a client that cannot deposit until a member has done so.
+type PendingDeposit struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Epoch             uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RecipientsVersion uint64                 `protobuf:"varint,2,opt,name=recipients_version,json=recipientsVersion,proto3" json:"recipients_version,omitempty"`
+	Users             []*PendingDeposit_User `protobuf:"bytes,3,rep,name=users,proto3" json:"users,omitempty"`
+	// The leader's time at that message.
+	UnixMs        int64 `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingDeposit) Reset() {
+	*x = PendingDeposit{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingDeposit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingDeposit) ProtoMessage() {}
+
+func (x *PendingDeposit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingDeposit.ProtoReflect.Descriptor instead.
+func (*PendingDeposit) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PendingDeposit) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PendingDeposit) GetRecipientsVersion() uint64 {
+	if x != nil {
+		return x.RecipientsVersion
+	}
+	return 0
+}
+
+func (x *PendingDeposit) GetUsers() []*PendingDeposit_User {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *PendingDeposit) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // Counters is the shard's only global row.
 type Counters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -889,7 +969,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +981,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +994,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{10}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Counters) GetClock() uint32 {
@@ -973,7 +1053,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1065,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1078,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{11}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -1081,7 +1161,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1173,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1186,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{12}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Commit) GetRecord() *v1.Record {
@@ -1192,7 +1272,7 @@ type RequestRemoval struct {
 
 func (x *RequestRemoval) Reset() {
 	*x = RequestRemoval{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1284,7 @@ func (x *RequestRemoval) String() string {
 func (*RequestRemoval) ProtoMessage() {}
 
 func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1297,7 @@ func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRemoval.ProtoReflect.Descriptor instead.
 func (*RequestRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{13}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RequestRemoval) GetEpoch() uint64 {
@@ -1253,7 +1333,7 @@ type Expel struct {
 
 func (x *Expel) Reset() {
 	*x = Expel{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1345,7 @@ func (x *Expel) String() string {
 func (*Expel) ProtoMessage() {}
 
 func (x *Expel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1358,7 @@ func (x *Expel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expel.ProtoReflect.Descriptor instead.
 func (*Expel) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{14}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Expel) GetEpoch() uint64 {
@@ -1314,7 +1394,7 @@ type DepositEscrow struct {
 
 func (x *DepositEscrow) Reset() {
 	*x = DepositEscrow{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1406,7 @@ func (x *DepositEscrow) String() string {
 func (*DepositEscrow) ProtoMessage() {}
 
 func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1419,7 @@ func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositEscrow.ProtoReflect.Descriptor instead.
 func (*DepositEscrow) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{15}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DepositEscrow) GetEpoch() uint64 {
@@ -1373,7 +1453,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1465,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1478,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{16}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Resolve) GetAttempts() []*servicepb.JoinAttempt {
@@ -1421,7 +1501,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1513,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1526,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{17}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Refuse) GetEpoch() uint64 {
@@ -1480,7 +1560,7 @@ type AcknowledgeReports struct {
 
 func (x *AcknowledgeReports) Reset() {
 	*x = AcknowledgeReports{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1572,7 @@ func (x *AcknowledgeReports) String() string {
 func (*AcknowledgeReports) ProtoMessage() {}
 
 func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1585,7 @@ func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeReports.ProtoReflect.Descriptor instead.
 func (*AcknowledgeReports) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{18}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcknowledgeReports) GetOutboxId() uint64 {
@@ -1526,7 +1606,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1618,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1631,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{19}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Expire) GetClock() uint32 {
@@ -1587,6 +1667,7 @@ type Command struct {
 	//	*Command_FinishRebuild
 	//	*Command_Seal
 	//	*Command_DepositEscrow
+	//	*Command_DeferDeposit
 	//	*Command_SealBudget
 	//	*Command_Expel
 	Body          isCommand_Body `protobuf_oneof:"body"`
@@ -1596,7 +1677,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1689,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1702,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{20}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Command) GetGroupId() []byte {
@@ -1744,6 +1825,15 @@ func (x *Command) GetDepositEscrow() *DepositEscrow {
 	return nil
 }
 
+func (x *Command) GetDeferDeposit() *PendingDeposit {
+	if x != nil {
+		if x, ok := x.Body.(*Command_DeferDeposit); ok {
+			return x.DeferDeposit
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSealBudget() *SealBudget {
 	if x != nil {
 		if x, ok := x.Body.(*Command_SealBudget); ok {
@@ -1811,6 +1901,10 @@ type Command_DepositEscrow struct {
 	DepositEscrow *DepositEscrow `protobuf:"bytes,11,opt,name=deposit_escrow,json=depositEscrow,proto3,oneof"`
 }
 
+type Command_DeferDeposit struct {
+	DeferDeposit *PendingDeposit `protobuf:"bytes,60,opt,name=defer_deposit,json=deferDeposit,proto3,oneof"`
+}
+
 type Command_SealBudget struct {
 	SealBudget *SealBudget `protobuf:"bytes,50,opt,name=seal_budget,json=sealBudget,proto3,oneof"`
 }
@@ -1841,15 +1935,77 @@ func (*Command_Seal) isCommand_Body() {}
 
 func (*Command_DepositEscrow) isCommand_Body() {}
 
+func (*Command_DeferDeposit) isCommand_Body() {}
+
 func (*Command_SealBudget) isCommand_Body() {}
 
 func (*Command_Expel) isCommand_Body() {}
+
+type PendingDeposit_User struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	DeviceKeys       [][]byte               `protobuf:"bytes,2,rep,name=device_keys,json=deviceKeys,proto3" json:"device_keys,omitempty"`
+	EvictionSequence uint64                 `protobuf:"varint,3,opt,name=eviction_sequence,json=evictionSequence,proto3" json:"eviction_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *PendingDeposit_User) Reset() {
+	*x = PendingDeposit_User{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingDeposit_User) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingDeposit_User) ProtoMessage() {}
+
+func (x *PendingDeposit_User) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingDeposit_User.ProtoReflect.Descriptor instead.
+func (*PendingDeposit_User) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *PendingDeposit_User) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PendingDeposit_User) GetDeviceKeys() [][]byte {
+	if x != nil {
+		return x.DeviceKeys
+	}
+	return nil
+}
+
+func (x *PendingDeposit_User) GetEvictionSequence() uint64 {
+	if x != nil {
+		return x.EvictionSequence
+	}
+	return 0
+}
 
 var File_internal_group_grouppb_group_proto protoreflect.FileDescriptor
 
 const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xd0\x05\n" +
+	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\x8d\x06\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x13first_message_epoch\x18\x02 \x01(\x04R\x11firstMessageEpoch\x12%\n" +
@@ -1870,7 +2026,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x11last_escrow_epoch\x18\x0e \x01(\x04R\x0flastEscrowEpoch\x120\n" +
 	"\x14last_rejoin_sequence\x18\x0f \x01(\x04R\x12lastRejoinSequence\x12/\n" +
 	"\arebuild\x18\x1e \x01(\v2\x15.korvel.group.RebuildR\arebuild\x12,\n" +
-	"\x12last_change_number\x18\x1f \x01(\x04R\x10lastChangeNumber\"o\n" +
+	"\x12last_change_number\x18\x1f \x01(\x04R\x10lastChangeNumber\x12;\n" +
+	"\x1alast_pending_deposit_epoch\x18( \x01(\x04R\x17lastPendingDepositEpoch\"o\n" +
 	"\aRebuild\x12)\n" +
 	"\x10restore_sequence\x18\x01 \x01(\x04R\x0frestoreSequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -1926,7 +2083,17 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\fmessage_keys\x18\x01 \x01(\fR\vmessageKeys\x12\x1f\n" +
 	"\vdevice_keys\x18\x02 \x03(\fR\n" +
 	"deviceKeys\x12!\n" +
-	"\fwrapped_keys\x18\x03 \x03(\fR\vwrappedKeys\"\xbd\x01\n" +
+	"\fwrapped_keys\x18\x03 \x03(\fR\vwrappedKeys\"\x91\x02\n" +
+	"\x0ePendingDeposit\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
+	"\x12recipients_version\x18\x02 \x01(\x04R\x11recipientsVersion\x127\n" +
+	"\x05users\x18\x03 \x03(\v2!.korvel.group.PendingDeposit.UserR\x05users\x12\x17\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x1ah\n" +
+	"\x04User\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vdevice_keys\x18\x02 \x03(\fR\n" +
+	"deviceKeys\x12+\n" +
+	"\x11eviction_sequence\x18\x03 \x01(\x04R\x10evictionSequence\"\xbd\x01\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12$\n" +
 	"\x0elast_outbox_id\x18\x02 \x01(\x04R\flastOutboxId\x12.\n" +
@@ -1975,7 +2142,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\toutbox_id\x18\x01 \x01(\x04R\boutboxId\"K\n" +
 	"\x06Expire\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12+\n" +
-	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\xc6\x06\n" +
+	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\x8b\a\n" +
 	"\aCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12+\n" +
 	"\x05actor\x18( \x01(\v2\x15.korvel.service.ActorR\x05actor\x12.\n" +
@@ -1990,7 +2157,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0efinish_rebuild\x18\x1f \x01(\x04H\x00R\rfinishRebuild\x121\n" +
 	"\x04seal\x18\n" +
 	" \x01(\v2\x1b.korvel.service.SealRequestH\x00R\x04seal\x12D\n" +
-	"\x0edeposit_escrow\x18\v \x01(\v2\x1b.korvel.group.DepositEscrowH\x00R\rdepositEscrow\x12;\n" +
+	"\x0edeposit_escrow\x18\v \x01(\v2\x1b.korvel.group.DepositEscrowH\x00R\rdepositEscrow\x12C\n" +
+	"\rdefer_deposit\x18< \x01(\v2\x1c.korvel.group.PendingDepositH\x00R\fdeferDeposit\x12;\n" +
 	"\vseal_budget\x182 \x01(\v2\x18.korvel.group.SealBudgetH\x00R\n" +
 	"sealBudget\x12+\n" +
 	"\x05expel\x18) \x01(\v2\x13.korvel.group.ExpelH\x00R\x05expelB\x06\n" +
@@ -2008,7 +2176,7 @@ func file_internal_group_grouppb_group_proto_rawDescGZIP() []byte {
 	return file_internal_group_grouppb_group_proto_rawDescData
 }
 
-var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*Group)(nil),                  // 0: korvel.group.Group
 	(*Rebuild)(nil),                // 1: korvel.group.Rebuild
@@ -2020,60 +2188,64 @@ var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*Removal)(nil),                // 7: korvel.group.Removal
 	(*Minimum)(nil),                // 8: korvel.group.Minimum
 	(*Escrow)(nil),                 // 9: korvel.group.Escrow
-	(*Counters)(nil),               // 10: korvel.group.Counters
-	(*MemberChange)(nil),           // 11: korvel.group.MemberChange
-	(*Commit)(nil),                 // 12: korvel.group.Commit
-	(*RequestRemoval)(nil),         // 13: korvel.group.RequestRemoval
-	(*Expel)(nil),                  // 14: korvel.group.Expel
-	(*DepositEscrow)(nil),          // 15: korvel.group.DepositEscrow
-	(*Resolve)(nil),                // 16: korvel.group.Resolve
-	(*Refuse)(nil),                 // 17: korvel.group.Refuse
-	(*AcknowledgeReports)(nil),     // 18: korvel.group.AcknowledgeReports
-	(*Expire)(nil),                 // 19: korvel.group.Expire
-	(*Command)(nil),                // 20: korvel.group.Command
-	(v1.Membership_State)(0),       // 21: korvel.v1.Membership.State
-	(v1.GetJoinResponse_Kind)(0),   // 22: korvel.v1.GetJoinResponse.Kind
-	(*v1.Record)(nil),              // 23: korvel.v1.Record
-	(*servicepb.JoinAttempt)(nil),  // 24: korvel.service.JoinAttempt
-	(*servicepb.Actor)(nil),        // 25: korvel.service.Actor
-	(*v1.CancelRejoinRequest)(nil), // 26: korvel.v1.CancelRejoinRequest
-	(*servicepb.RestoreStep)(nil),  // 27: korvel.service.RestoreStep
-	(*servicepb.SealRequest)(nil),  // 28: korvel.service.SealRequest
+	(*PendingDeposit)(nil),         // 10: korvel.group.PendingDeposit
+	(*Counters)(nil),               // 11: korvel.group.Counters
+	(*MemberChange)(nil),           // 12: korvel.group.MemberChange
+	(*Commit)(nil),                 // 13: korvel.group.Commit
+	(*RequestRemoval)(nil),         // 14: korvel.group.RequestRemoval
+	(*Expel)(nil),                  // 15: korvel.group.Expel
+	(*DepositEscrow)(nil),          // 16: korvel.group.DepositEscrow
+	(*Resolve)(nil),                // 17: korvel.group.Resolve
+	(*Refuse)(nil),                 // 18: korvel.group.Refuse
+	(*AcknowledgeReports)(nil),     // 19: korvel.group.AcknowledgeReports
+	(*Expire)(nil),                 // 20: korvel.group.Expire
+	(*Command)(nil),                // 21: korvel.group.Command
+	(*PendingDeposit_User)(nil),    // 22: korvel.group.PendingDeposit.User
+	(v1.Membership_State)(0),       // 23: korvel.v1.Membership.State
+	(v1.GetJoinResponse_Kind)(0),   // 24: korvel.v1.GetJoinResponse.Kind
+	(*v1.Record)(nil),              // 25: korvel.v1.Record
+	(*servicepb.JoinAttempt)(nil),  // 26: korvel.service.JoinAttempt
+	(*servicepb.Actor)(nil),        // 27: korvel.service.Actor
+	(*v1.CancelRejoinRequest)(nil), // 28: korvel.v1.CancelRejoinRequest
+	(*servicepb.RestoreStep)(nil),  // 29: korvel.service.RestoreStep
+	(*servicepb.SealRequest)(nil),  // 30: korvel.service.SealRequest
 }
 var file_internal_group_grouppb_group_proto_depIdxs = []int32{
 	1,  // 0: korvel.group.Group.rebuild:type_name -> korvel.group.Rebuild
-	21, // 1: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
+	23, // 1: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
 	6,  // 2: korvel.group.Member.joins:type_name -> korvel.group.Join
 	3,  // 3: korvel.group.Member.spans:type_name -> korvel.group.Span
-	22, // 4: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	21, // 5: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
-	22, // 6: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	23, // 7: korvel.group.Commit.record:type_name -> korvel.v1.Record
-	2,  // 8: korvel.group.Commit.next:type_name -> korvel.group.Epoch
-	11, // 9: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
-	7,  // 10: korvel.group.Commit.removals:type_name -> korvel.group.Removal
-	7,  // 11: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
-	7,  // 12: korvel.group.Expel.removals:type_name -> korvel.group.Removal
-	9,  // 13: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
-	24, // 14: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	25, // 15: korvel.group.Command.actor:type_name -> korvel.service.Actor
-	12, // 16: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	13, // 17: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	26, // 18: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	16, // 19: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	17, // 20: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	18, // 21: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	19, // 22: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	27, // 23: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
-	28, // 24: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
-	15, // 25: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
-	5,  // 26: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
-	14, // 27: korvel.group.Command.expel:type_name -> korvel.group.Expel
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	24, // 4: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	22, // 5: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
+	23, // 6: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
+	24, // 7: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	25, // 8: korvel.group.Commit.record:type_name -> korvel.v1.Record
+	2,  // 9: korvel.group.Commit.next:type_name -> korvel.group.Epoch
+	12, // 10: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
+	7,  // 11: korvel.group.Commit.removals:type_name -> korvel.group.Removal
+	7,  // 12: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
+	7,  // 13: korvel.group.Expel.removals:type_name -> korvel.group.Removal
+	9,  // 14: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
+	26, // 15: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	27, // 16: korvel.group.Command.actor:type_name -> korvel.service.Actor
+	13, // 17: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	14, // 18: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
+	28, // 19: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	17, // 20: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	18, // 21: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	19, // 22: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	20, // 23: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	29, // 24: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	30, // 25: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	16, // 26: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	10, // 27: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
+	5,  // 28: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
+	15, // 29: korvel.group.Command.expel:type_name -> korvel.group.Expel
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_group_grouppb_group_proto_init() }
@@ -2081,7 +2253,7 @@ func file_internal_group_grouppb_group_proto_init() {
 	if File_internal_group_grouppb_group_proto != nil {
 		return
 	}
-	file_internal_group_grouppb_group_proto_msgTypes[20].OneofWrappers = []any{
+	file_internal_group_grouppb_group_proto_msgTypes[21].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_RequestRemoval)(nil),
 		(*Command_CancelRejoin)(nil),
@@ -2093,6 +2265,7 @@ func file_internal_group_grouppb_group_proto_init() {
 		(*Command_FinishRebuild)(nil),
 		(*Command_Seal)(nil),
 		(*Command_DepositEscrow)(nil),
+		(*Command_DeferDeposit)(nil),
 		(*Command_SealBudget)(nil),
 		(*Command_Expel)(nil),
 	}
@@ -2102,7 +2275,7 @@ func file_internal_group_grouppb_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_group_grouppb_group_proto_rawDesc), len(file_internal_group_grouppb_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,26 +1,111 @@
 package groupservice
 
 import (
+	"context"
+	"sync"
+	"time"
+
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouppb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
+const (
+	// depositLeaseDuration is how long the other members wait for the one that is making a pending deposit.
+	depositLeaseDuration = time.Second
+	// pendingDepositTimeout is the age from which a returning user stops waiting for a pending deposit.
+	pendingDepositTimeout = 15 * time.Second
+)
+
+type depositKey struct {
+	id    group.ID
+	epoch uint64
+}
+
+// depositLeases keeps the members of a large group from all making the same pending deposit.
+type depositLeases struct {
+	leases sync.Map // depositKey to *depositLease
+}
+
+type depositLease struct {
+	released <-chan struct{}
+	release  context.CancelFunc
+}
+
+// acquireOrWait returns true if the caller now holds the lease. Otherwise it returns when the lease has ended.
+func (l *depositLeases) acquireOrWait(key depositKey) (isAcquired bool) {
+	ctx, release := context.WithTimeout(context.Background(), depositLeaseDuration)
+	held, isHeld := l.leases.LoadOrStore(key, &depositLease{ctx.Done(), release})
+	if isHeld {
+		release()
+		<-held.(*depositLease).released
+	} else {
+		context.AfterFunc(ctx, func() { l.leases.Delete(key) })
+	}
+	return !isHeld
+}
+
+func (l *depositLeases) releaseLease(key depositKey) {
+	if held, isHeld := l.leases.Load(key); isHeld {
+		held.(*depositLease).release()
+	}
+}
+
+// deferDeposit lets an epoch accept the messages of clients that cannot deposit.
+func (c *messageCall) deferDeposit(pending *grouppb.PendingDeposit) error {
+	pending.UnixMs = time.Now().UnixMilli()
+	body := &grouppb.Command_DeferDeposit{DeferDeposit: pending}
+	_, err := c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
+	return err
+}
+
+// checkPendingDeposit returns ESCROW_REQUIRED if the caller should make the pending deposit of epoch.
+func (c *call) checkPendingDeposit(epoch uint64) error {
+	if err := c.replica.ReadBarrier(c.ctx); err != nil {
+		return err
+	}
+	var pending *grouppb.PendingDeposit
+	readPending := func(view *group.View) error {
+		pending = view.GetPendingDeposit(c.id, epoch)
+		return c.checkDepositor(view, epoch)
+	}
+	err := c.readSnapshot(readPending)
+	if err == nil && pending != nil && !c.depositLeases.acquireOrWait(depositKey{c.id, epoch}) {
+		err = c.readSnapshot(readPending)
+	}
+	if err != nil || pending == nil {
+		return err
+	}
+	return c.runRead(func() error { return group.NewEscrowRefusal(pending, c.recipients) })
+}
+
+// checkDepositor admits a user who was evicted after epoch, and so holds its keys.
+func (c *call) checkDepositor(view *group.View, epoch uint64) error {
+	if _, err := view.GetEntitledMember(c.id, c.caller.User); err != nil {
+		return err
+	}
+	return view.CheckEpochAccess(c.id, c.caller.User, epoch)
+}
+
 func (c *call) depositEscrow(request *korvelv1.DepositEscrowRequest) error {
+	if len(request.MessageKeys) == 0 {
+		return c.checkPendingDeposit(request.Epoch)
+	}
+	// A leader that is behind would take the request as outdated, and its sender would then delete the keys.
+	if err := c.replica.ReadBarrier(c.ctx); err != nil {
+		return err
+	}
 	body := &grouppb.Command_DepositEscrow{}
 	err := c.readSnapshot(func(view *group.View) (err error) {
-		if view.GetMember(c.id, c.caller.User).GetState() != korvelv1.Membership_MEMBER {
-			return group.NewNotMemberError(c.id, c.caller.User)
+		if err = c.checkDepositor(view, request.Epoch); err == nil {
+			body.DepositEscrow, err = group.BuildDeposit(view.ListEscrowUsers(c.id, request.Epoch), request)
 		}
-		body.DepositEscrow, err = view.ListEscrowUsers(c.id).BuildDeposit(request)
 		return err
 	})
-	if err != nil {
+	if err != nil || body.DepositEscrow == nil {
 		return err
 	}
-	if body.DepositEscrow == nil {
-		return c.replica.ReadBarrier(c.ctx)
-	}
+	defer c.depositLeases.releaseLease(depositKey{c.id, request.Epoch})
 	_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
 	return err
 }
@@ -29,6 +114,13 @@ func (c *call) getEscrow(request *korvelv1.GetEscrowRequest) (response *korvelv1
 	err = c.runRead(func() error {
 		return c.readSnapshot(func(view *group.View) (err error) {
 			response, err = view.GetEscrow(c.id, c.caller.User, c.caller.DeviceKey, request.Epoch)
+			if korvelv1.GetErrorCode(err) != korvelv1.Error_NOT_FOUND {
+				return err
+			}
+			pending := view.GetPendingDeposit(c.id, request.Epoch)
+			if pending != nil && time.Since(time.UnixMilli(pending.UnixMs)).Abs() < pendingDepositTimeout {
+				return korvelv1.Errorf(korvelv1.Error_ESCROW_REQUIRED, "the deposit of epoch %d is pending", request.Epoch)
+			}
 			return err
 		})
 	})

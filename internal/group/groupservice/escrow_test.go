@@ -32,7 +32,6 @@ func (f *fixture) buildDeposit(sender *grouptest.Member) (*korvelv1.SendRequest,
 	f.Helper()
 	epoch := sender.Group.Epoch()
 	messageKeys, request := grouptest.Must(sender.Group.ExportMessageKeys(epoch)), sender.BuildMessage("text")
-	request.CanEscrow = true
 	refusal := f.submitRequest(sender, request).GetError()
 	if refusal.GetCode() != korvelv1.Error_ESCROW_REQUIRED {
 		f.Fatalf("the epoch's first message got %v, expected ESCROW_REQUIRED", refusal)
@@ -72,7 +71,6 @@ func TestDepositIsReleasedAfterTheRejoinAndExpires(t *testing.T) {
 		deposit := f.sendWithDeposit(sender)
 		f.syncMembers(f.members[2])
 		second := f.members[2].BuildMessage("needs no deposit of its own")
-		second.CanEscrow = true
 		f.requireSuccess(f.members[2], second)
 		f.requireRelease(owner, phone, deposit.Epoch, korvelv1.Error_NOT_MEMBER)
 
@@ -129,5 +127,53 @@ func TestDepositIsNeverReleasedAfterARemoval(t *testing.T) {
 		owner.IssueCredential(1)
 		f.addMembers(sender, owner)
 		f.requireRelease(owner, phone, deposit.Epoch, korvelv1.Error_NOT_MEMBER)
+	})
+}
+
+func (f *fixture) requireNeedsDeposit(sequence uint64, expected bool) {
+	f.Helper()
+	record := f.requireSuccess(f.members[0], &korvelv1.FetchRequest{AfterSequence: sequence - 1}).GetFetch().Records[0]
+	if record.NeedsDeposit != expected {
+		f.Fatalf("record %d has needs_deposit %t, expected %t", sequence, record.NeedsDeposit, expected)
+	}
+}
+
+func TestPendingDepositIsAcceptedAfterTheRejoin(t *testing.T) {
+	runWithGroup(t, 3, func(f *fixture) {
+		phone, reader := generateDeviceKey(), f.members[2]
+		sender, owner := f.evictSecondMember(phone)
+		f.syncMembers(reader)
+		f.foreignMember = sender
+		epoch, sequence := sender.Group.Epoch(), f.requireSuccess(sender, sender.BuildMessage("text")).GetSend().Sequence
+		f.rejoinGroup(owner, 1)
+		f.requireRelease(owner, phone, epoch, korvelv1.Error_ESCROW_REQUIRED)
+		f.cluster.ChangeLeader(groupShard)
+		time.Sleep(pendingDepositTimeout)
+		f.requireRelease(owner, phone, epoch, korvelv1.Error_NOT_FOUND)
+		f.requireNeedsDeposit(sequence, true)
+
+		inquiry := &korvelv1.DepositEscrowRequest{Epoch: epoch}
+		recipients := f.submitRequest(reader, inquiry).GetError().GetEscrowRecipients()
+		secondResponse := make(chan *korvelv1.Response, 1)
+		go func() { secondResponse <- f.submitRequest(owner, inquiry) }()
+		time.Sleep(depositLeaseDuration / 2)
+		messageKeys := grouptest.Must(reader.Group.ExportMessageKeys(epoch))
+		f.requireSuccess(reader, grouptest.Must(escrow.EncryptDeposit(f.id[:], epoch, messageKeys, recipients)))
+		if refusal := (<-secondResponse).GetError(); refusal != nil {
+			f.Errorf("a second member got %v, expected no request for a deposit", refusal)
+		}
+		f.requireRelease(owner, phone, epoch, 0)
+		f.requireNeedsDeposit(sequence, false)
+	})
+}
+
+func TestSecondRevocationEndsAnEpochWithAPendingDeposit(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		phone := generateDeviceKey()
+		sender, owner := f.evictSecondMember(phone, generateDeviceKey())
+		f.foreignMember = sender
+		f.requireSendResult(sender, 0)
+		f.sealMember(owner, 2, phone)
+		f.requireSendResult(sender, korvelv1.Error_GROUP_SEALED)
 	})
 }

@@ -114,6 +114,8 @@ func (r deposableReplica) ReadBarrierAsync(callback func(error)) {
 
 // fixture is one group on one shard.
 type fixture struct {
+	// foreignMember cannot deposit message keys.
+	foreignMember *grouptest.Member
 	*testing.T
 	cluster   *shardtest.Cluster
 	authority *grouptest.Authority
@@ -184,6 +186,7 @@ func wrapRequest(id group.ID, body proto.Message) *korvelv1.Request {
 
 func (f *fixture) submitRequest(sender *grouptest.Member, body proto.Message) *korvelv1.Response {
 	caller := &servicepb.Caller{User: sender.User, DeviceKey: []byte(sender.User), RevocationCount: sender.RevocationCount}
+	caller.HandlesDeposits = sender != f.foreignMember
 	response, err := servicepb.ServeDevice.Call(f.Context(), f.cluster.Router(2), groupShard, &servicepb.DeviceRequest{Caller: caller, Request: wrapRequest(f.id, body)})
 	if err != nil {
 		return servicepb.NewErrorResponse(err)

@@ -57,7 +57,7 @@ type messageCall struct {
 	user          string
 	afterSequence uint64
 	isDelayed     bool
-	canEscrow     bool
+	canDeposit    bool
 	commitPause   time.Duration
 	deadline      traffic.Deadline
 	command       []byte
@@ -66,12 +66,12 @@ type messageCall struct {
 
 // sendMessage usually proposes a message without reading the store or starting a goroutine.
 func (s *service) sendMessage(ctx context.Context, id group.ID, buffer *sendBuffer, deadline traffic.Deadline, reply replyFunc) {
-	user, request := buffer.input.Caller.User, buffer.input.Request.GetSend()
-	command, err := group.EncodeMessage(id, user, request)
+	caller, request := buffer.input.Caller, buffer.input.Request.GetSend()
+	command, err := group.EncodeMessage(id, caller.User, caller.DeviceKey, request)
 	c := &messageCall{
-		service: s, ctx: ctx, id: id, user: user, afterSequence: request.AfterSequence, canEscrow: request.CanEscrow,
+		service: s, ctx: ctx, id: id, user: caller.User, afterSequence: request.AfterSequence,
 		commitPause: time.Duration(request.CommitPauseMs) * time.Millisecond, command: command, reply: reply,
-		isDelayed: buffer.input.Caller.IsDelayed, deadline: deadline,
+		isDelayed: caller.IsDelayed, canDeposit: caller.HandlesDeposits, deadline: deadline,
 	}
 	sendBuffers.Put(buffer)
 	if err != nil {
@@ -90,12 +90,18 @@ func (c *messageCall) screenMessage() {
 	screening := group.Screening{Command: c.ScreenInCache(c.command, c.isSenderMember)}
 	if screening.Command == nil {
 		err = c.scanSnapshot(func(view *group.View) (err error) {
-			screening, err = view.ScreenMessage(c.command)
-			if screening.NeedsEscrow && c.canEscrow {
-				return view.ListEscrowUsers(c.id).NewRefusal(c.recipients)
+			screening, err = view.ScreenMessage(c.command, c.canDeposit)
+			if screening.EscrowUsers != nil && c.canDeposit {
+				return group.NewEscrowRefusal(screening.EscrowUsers, c.recipients)
 			}
 			return err
 		})
+	}
+	if err == nil && screening.EscrowUsers != nil {
+		if err := c.deferDeposit(screening.EscrowUsers); err != nil {
+			c.reply(nil, err)
+			return
+		}
 	}
 	c.command = screening.Command
 	c.finishSearch(screening.CopySequence, err)
@@ -126,6 +132,9 @@ func (c *messageCall) proposeMessage() {
 			c.reply.sendSequence(result.Sequence)
 		case errors.Is(result.Err, group.ErrCursorTooOld):
 			go c.searchForCopy()
+		case errors.Is(result.Err, group.ErrDepositRequired):
+			c.command = group.CopyWithoutHint(c.command)
+			go c.screenMessage()
 		default:
 			go c.refuseMessage(result.Err)
 		}

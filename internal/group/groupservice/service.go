@@ -56,10 +56,11 @@ func (c *Config) getTreeCacheBytes() int { return min(c.CacheBytes/4, maxTreeCac
 
 // node is the state that the group shards of one node share.
 type node struct {
-	config     Config
-	admitter   *group.Admitter
-	epochs     *epochCache
-	recipients *group.RecipientCache
+	config        Config
+	admitter      *group.Admitter
+	epochs        *epochCache
+	recipients    *group.RecipientCache
+	depositLeases depositLeases
 	// replicaCount includes stopped replicas until their memory is collected.
 	replicaCount *atomic.Int64
 	// archiveMutex limits the writing of segments to one core.

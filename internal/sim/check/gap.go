@@ -16,7 +16,6 @@ const (
 	GapMalformedCommit GapCause = "malformed_commit"
 	GapHijackedLeaf    GapCause = "hijacked_leaf"
 	GapCopiedStore     GapCause = "copied_store"
-	GapNoDeposit       GapCause = "no_deposit"
 	// GapUnexplained violates P7.
 	GapUnexplained GapCause = "unexplained"
 )
@@ -81,22 +80,6 @@ func (c *checker) hasNewLeaf(g *group, user uint32, first, last uint64) bool {
 	return slices.ContainsFunc(g.leavesByUser[user], func(leaf *history.LeafChange) bool { return first <= leaf.Sequence && leaf.Sequence <= last })
 }
 
-// lacksDeposit reports whether user was evicted at sequence, and only the stolen devices' raw clients, which
-// deposit no keys, sent messages in the epoch of that record.
-func (c *checker) lacksDeposit(g *group, user uint32, sequence uint64) bool {
-	isEvicted := false
-	for _, leaf := range g.leavesByUser[user] {
-		if leaf.Sequence < sequence {
-			isEvicted = leaf.Cause == history.LeafChange_EVICTION
-		}
-	}
-	isStolen := func(a *history.Attempt) bool { return c.stolenDevices[a.Device] }
-	return isEvicted && !slices.ContainsFunc(g.messageSequences, func(other uint64) bool {
-		record := g.getRecord(other)
-		return record.Epoch == g.getRecord(sequence).Epoch && !slices.ContainsFunc(g.attemptsByDigest[record.Digest], isStolen)
-	})
-}
-
 // checkGaps checks that no gap of stream covers a message that the device could read (P7). The causes
 // come from the final log and from the stolen devices, never from the SDK under test.
 func (c *checker) checkGaps(stream *history.Stream) {
@@ -112,8 +95,6 @@ func (c *checker) checkGaps(stream *history.Stream) {
 			cause := findGapCause(changes, sequence)
 			if cause == GapUnexplained && c.resyncedCopies[stream.Device] && c.hasNewLeaf(g, user, gap.First-1, sequence) {
 				cause = GapCopiedStore
-			} else if cause == GapUnexplained && c.lacksDeposit(g, user, sequence) {
-				cause = GapNoDeposit
 			}
 			if c.GapCounts[cause]++; c.isViolated("P7", cause != GapUnexplained) {
 				readable = append(readable, sequence)

@@ -64,7 +64,7 @@ func TestGapNeedsACause(t *testing.T) {
 		"message join message remove message":              {GapNotMember: 2, GapUnexplained: 1},
 		"join late_message message":                        {GapUnexplained: 2},
 		"join evict message join":                          {GapUnexplained: 1},
-		"join evict stolen_message commit message join":    {GapNoDeposit: 1, GapUnexplained: 1},
+		"join evict stolen_message commit message join":    {GapUnexplained: 2},
 		"join evict stolen_message message join":           {GapUnexplained: 2},
 		"join stolen_message evict join stolen_message":    {GapUnexplained: 2},
 		"join join late_message":                           {GapUnexplained: 1},

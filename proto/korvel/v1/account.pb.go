@@ -381,10 +381,10 @@ type Device struct {
 	// In an AccountSummary: when the device last opened a session, to a minute, and whether it has one now.
 	LastSeenUnixMs int64 `protobuf:"varint,7,opt,name=last_seen_unix_ms,json=lastSeenUnixMs,proto3" json:"last_seen_unix_ms,omitempty"`
 	Connected      bool  `protobuf:"varint,8,opt,name=connected,proto3" json:"connected,omitempty"`
-	// The device has authenticated with reads_deposits.
-	ReadsDeposits bool `protobuf:"varint,9,opt,name=reads_deposits,json=readsDeposits,proto3" json:"reads_deposits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The device has authenticated with handles_deposits.
+	HandlesDeposits bool `protobuf:"varint,9,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Device) Reset() {
@@ -473,9 +473,9 @@ func (x *Device) GetConnected() bool {
 	return false
 }
 
-func (x *Device) GetReadsDeposits() bool {
+func (x *Device) GetHandlesDeposits() bool {
 	if x != nil {
-		return x.ReadsDeposits
+		return x.HandlesDeposits
 	}
 	return false
 }
@@ -2212,7 +2212,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x04LINK\x10\x02\x12\n" +
 	"\n" +
 	"\x06REVOKE\x10\x03\x12\v\n" +
-	"\aRECOVER\x10\x04\"\x81\x03\n" +
+	"\aRECOVER\x10\x04\"\x85\x03\n" +
 	"\x06Device\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
@@ -2222,8 +2222,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"keyPackage\x12)\n" +
 	"\x10revocation_count\x18\x06 \x01(\x04R\x0frevocationCount\x12)\n" +
 	"\x11last_seen_unix_ms\x18\a \x01(\x03R\x0elastSeenUnixMs\x12\x1c\n" +
-	"\tconnected\x18\b \x01(\bR\tconnected\x12%\n" +
-	"\x0ereads_deposits\x18\t \x01(\bR\rreadsDeposits\">\n" +
+	"\tconnected\x18\b \x01(\bR\tconnected\x12)\n" +
+	"\x10handles_deposits\x18\t \x01(\bR\x0fhandlesDeposits\">\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aLINKING\x10\x01\x12\n" +

@@ -54,7 +54,7 @@ func (m *Device) CloneVT() *Device {
 	r.RevocationCount = m.RevocationCount
 	r.LastSeenUnixMs = m.LastSeenUnixMs
 	r.Connected = m.Connected
-	r.ReadsDeposits = m.ReadsDeposits
+	r.HandlesDeposits = m.HandlesDeposits
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -810,9 +810,9 @@ func (m *Device) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReadsDeposits {
+	if m.HandlesDeposits {
 		i--
-		if m.ReadsDeposits {
+		if m.HandlesDeposits {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2460,7 +2460,7 @@ func (m *Device) SizeVT() (n int) {
 	if m.Connected {
 		n += 2
 	}
-	if m.ReadsDeposits {
+	if m.HandlesDeposits {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3428,7 +3428,7 @@ func (m *Device) UnmarshalVT(dAtA []byte) error {
 			m.Connected = bool(v != 0)
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadsDeposits", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HandlesDeposits", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3445,7 +3445,7 @@ func (m *Device) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.ReadsDeposits = bool(v != 0)
+			m.HandlesDeposits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

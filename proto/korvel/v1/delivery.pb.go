@@ -493,12 +493,13 @@ type AuthenticateRequest struct {
 	NotificationsOnly bool `protobuf:"varint,4,opt,name=notifications_only,json=notificationsOnly,proto3" json:"notifications_only,omitempty"`
 	// The client knows several nodes, and chooses among them for this session alone.
 	AcceptsHomeAddresses bool `protobuf:"varint,12,opt,name=accepts_home_addresses,json=acceptsHomeAddresses,proto3" json:"accepts_home_addresses,omitempty"`
-	// The client reads the message keys that senders deposit while its user is evicted.
-	ReadsDeposits bool `protobuf:"varint,13,opt,name=reads_deposits,json=readsDeposits,proto3" json:"reads_deposits,omitempty"`
 	// The client understands Record.abridgement, and fetches a commit that it cannot apply in that form.
 	AcceptsAbridgedCommits bool `protobuf:"varint,15,opt,name=accepts_abridged_commits,json=acceptsAbridgedCommits,proto3" json:"accepts_abridged_commits,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The client deposits message keys for evicted users, and reads them after its own user's eviction.
+	// Once set, it applies to every later session of the device.
+	HandlesDeposits bool `protobuf:"varint,13,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AuthenticateRequest) Reset() {
@@ -566,16 +567,16 @@ func (x *AuthenticateRequest) GetAcceptsHomeAddresses() bool {
 	return false
 }
 
-func (x *AuthenticateRequest) GetReadsDeposits() bool {
+func (x *AuthenticateRequest) GetAcceptsAbridgedCommits() bool {
 	if x != nil {
-		return x.ReadsDeposits
+		return x.AcceptsAbridgedCommits
 	}
 	return false
 }
 
-func (x *AuthenticateRequest) GetAcceptsAbridgedCommits() bool {
+func (x *AuthenticateRequest) GetHandlesDeposits() bool {
 	if x != nil {
-		return x.AcceptsAbridgedCommits
+		return x.HandlesDeposits
 	}
 	return false
 }
@@ -1797,16 +1798,16 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"SessionEnd\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\rR\tsessionId\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xac\x02\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xb0\x02\n" +
 	"\x13AuthenticateRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12-\n" +
 	"\x12notifications_only\x18\x04 \x01(\bR\x11notificationsOnly\x124\n" +
-	"\x16accepts_home_addresses\x18\f \x01(\bR\x14acceptsHomeAddresses\x12%\n" +
-	"\x0ereads_deposits\x18\r \x01(\bR\rreadsDeposits\x128\n" +
-	"\x18accepts_abridged_commits\x18\x0f \x01(\bR\x16acceptsAbridgedCommits\"\xb0\x01\n" +
+	"\x16accepts_home_addresses\x18\f \x01(\bR\x14acceptsHomeAddresses\x128\n" +
+	"\x18accepts_abridged_commits\x18\x0f \x01(\bR\x16acceptsAbridgedCommits\x12)\n" +
+	"\x10handles_deposits\x18\r \x01(\bR\x0fhandlesDeposits\"\xb0\x01\n" +
 	"\x14AuthenticateResponse\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x17\n" +

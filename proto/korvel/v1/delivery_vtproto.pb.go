@@ -224,8 +224,8 @@ func (m *AuthenticateRequest) CloneVT() *AuthenticateRequest {
 	r.User = m.User
 	r.NotificationsOnly = m.NotificationsOnly
 	r.AcceptsHomeAddresses = m.AcceptsHomeAddresses
-	r.ReadsDeposits = m.ReadsDeposits
 	r.AcceptsAbridgedCommits = m.AcceptsAbridgedCommits
+	r.HandlesDeposits = m.HandlesDeposits
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1334,9 +1334,9 @@ func (m *AuthenticateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.ReadsDeposits {
+	if m.HandlesDeposits {
 		i--
-		if m.ReadsDeposits {
+		if m.HandlesDeposits {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2938,7 +2938,7 @@ func (m *AuthenticateRequest) SizeVT() (n int) {
 	if m.AcceptsHomeAddresses {
 		n += 2
 	}
-	if m.ReadsDeposits {
+	if m.HandlesDeposits {
 		n += 2
 	}
 	if m.AcceptsAbridgedCommits {
@@ -4951,7 +4951,7 @@ func (m *AuthenticateRequest) UnmarshalVT(dAtA []byte) error {
 			m.AcceptsHomeAddresses = bool(v != 0)
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadsDeposits", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HandlesDeposits", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4968,7 +4968,7 @@ func (m *AuthenticateRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.ReadsDeposits = bool(v != 0)
+			m.HandlesDeposits = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsAbridgedCommits", wireType)

@@ -163,8 +163,10 @@ type Error struct {
 	Missed *FetchResponse `protobuf:"bytes,6,opt,name=missed,proto3" json:"missed,omitempty"`
 	// With ESCROW_REQUIRED.
 	EscrowRecipients *EscrowRecipients `protobuf:"bytes,7,opt,name=escrow_recipients,json=escrowRecipients,proto3" json:"escrow_recipients,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With OVERLOADED: the cause is the daily quota of bytes, so the refusal may last for hours.
+	IsByteQuota   bool `protobuf:"varint,30,opt,name=is_byte_quota,json=isByteQuota,proto3" json:"is_byte_quota,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -246,11 +248,18 @@ func (x *Error) GetEscrowRecipients() *EscrowRecipients {
 	return nil
 }
 
+func (x *Error) GetIsByteQuota() bool {
+	if x != nil {
+		return x.IsByteQuota
+	}
+	return false
+}
+
 var File_proto_korvel_v1_error_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\xb7\x06\n" +
+	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\xdb\x06\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.korvel.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -258,7 +267,8 @@ const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12)\n" +
 	"\x10revocation_count\x18\x05 \x01(\x04R\x0frevocationCount\x120\n" +
 	"\x06missed\x18\x06 \x01(\v2\x18.korvel.v1.FetchResponseR\x06missed\x12H\n" +
-	"\x11escrow_recipients\x18\a \x01(\v2\x1b.korvel.v1.EscrowRecipientsR\x10escrowRecipients\"\x87\x04\n" +
+	"\x11escrow_recipients\x18\a \x01(\v2\x1b.korvel.v1.EscrowRecipientsR\x10escrowRecipients\x12\"\n" +
+	"\ris_byte_quota\x18\x1e \x01(\bR\visByteQuota\"\x87\x04\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x01\x12\x13\n" +

@@ -31,6 +31,7 @@ func (m *Error) CloneVT() *Error {
 	r.RevocationCount = m.RevocationCount
 	r.Missed = m.Missed.CloneVT()
 	r.EscrowRecipients = m.EscrowRecipients.CloneVT()
+	r.IsByteQuota = m.IsByteQuota
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -71,6 +72,18 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsByteQuota {
+		i--
+		if m.IsByteQuota {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.EscrowRecipients != nil {
 		size, err := m.EscrowRecipients.MarshalToSizedBufferVT(dAtA[:i])
@@ -154,6 +167,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.EscrowRecipients != nil {
 		l = m.EscrowRecipients.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsByteQuota {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -381,6 +397,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsByteQuota", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsByteQuota = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

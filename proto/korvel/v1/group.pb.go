@@ -148,6 +148,8 @@ type Record struct {
 	Proposals [][]byte `protobuf:"bytes,6,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	// With COMMIT: the external_pub of the new epoch's GroupInfo, which only a member can verify.
 	ExternalPub []byte `protobuf:"bytes,7,opt,name=external_pub,json=externalPub,proto3" json:"external_pub,omitempty"`
+	// With MESSAGE: evicted users lack the epoch's keys. A member deposits them before it decrypts body.
+	NeedsDeposit bool `protobuf:"varint,14,opt,name=needs_deposit,json=needsDeposit,proto3" json:"needs_deposit,omitempty"`
 	// With CREATION and COMMIT: the time of the group's leader. Zero in a record of format version 1.
 	UnixMs int64 `protobuf:"varint,15,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// Set in a pushed COMMIT whose body is abridged. A fetch always returns the complete body.
@@ -233,6 +235,13 @@ func (x *Record) GetExternalPub() []byte {
 		return x.ExternalPub
 	}
 	return nil
+}
+
+func (x *Record) GetNeedsDeposit() bool {
+	if x != nil {
+		return x.NeedsDeposit
+	}
+	return false
 }
 
 func (x *Record) GetUnixMs() int64 {
@@ -1158,8 +1167,9 @@ type SendRequest struct {
 	// If the epoch has ended, the refusal comes at the start of a pause of the group's ordinary commits,
 	// which lasts this long, up to 5 s. A sender sets it after a first WRONG_EPOCH.
 	CommitPauseMs uint32 `protobuf:"varint,5,opt,name=commit_pause_ms,json=commitPauseMs,proto3" json:"commit_pause_ms,omitempty"`
-	// The sender handles ESCROW_REQUIRED. Otherwise evicted users may be unable to read message.
-	CanEscrow     bool `protobuf:"varint,10,opt,name=can_escrow,json=canEscrow,proto3" json:"can_escrow,omitempty"`
+	// A random value that the sending process keeps from its siblings. Zero stands for the device key. A message
+	// of the user with another tag, in the same epoch and after after_sequence, causes DUPLICATE_GENERATION.
+	SenderTag     uint32 `protobuf:"fixed32,10,opt,name=sender_tag,json=senderTag,proto3" json:"sender_tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1222,11 +1232,11 @@ func (x *SendRequest) GetCommitPauseMs() uint32 {
 	return 0
 }
 
-func (x *SendRequest) GetCanEscrow() bool {
+func (x *SendRequest) GetSenderTag() uint32 {
 	if x != nil {
-		return x.CanEscrow
+		return x.SenderTag
 	}
-	return false
+	return 0
 }
 
 type SendResponse struct {
@@ -1506,7 +1516,8 @@ func (x *EvictedUser) GetKeyCount() uint32 {
 }
 
 // DepositEscrowRequest stores the message keys of an epoch for the evicted users. The first deposit
-// of an epoch counts. One for an outdated recipients_version has no effect.
+// of an epoch counts. One for an outdated recipients_version has no effect. A request without
+// message_keys gets ESCROW_REQUIRED if a logged message of the epoch still needs a deposit.
 type DepositEscrowRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Epoch             uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -2508,7 +2519,7 @@ var File_proto_korvel_v1_group_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/group.proto\x12\tkorvel.v1\"\xfd\x02\n" +
+	"\x1bproto/korvel/v1/group.proto\x12\tkorvel.v1\"\xa2\x03\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.korvel.v1.Record.KindR\x04kind\x12\x14\n" +
@@ -2516,7 +2527,8 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12\x12\n" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x12\x1c\n" +
 	"\tproposals\x18\x06 \x03(\fR\tproposals\x12!\n" +
-	"\fexternal_pub\x18\a \x01(\fR\vexternalPub\x12\x17\n" +
+	"\fexternal_pub\x18\a \x01(\fR\vexternalPub\x12#\n" +
+	"\rneeds_deposit\x18\x0e \x01(\bR\fneedsDeposit\x12\x17\n" +
 	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\x128\n" +
 	"\vabridgement\x18\f \x01(\v2\x16.korvel.v1.AbridgementR\vabridgement\"Y\n" +
 	"\x04Kind\x12\x0f\n" +
@@ -2603,8 +2615,8 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\x12&\n" +
 	"\x0fcommit_pause_ms\x18\x05 \x01(\rR\rcommitPauseMs\x12\x1d\n" +
 	"\n" +
-	"can_escrow\x18\n" +
-	" \x01(\bR\tcanEscrowJ\x04\b\x03\x10\x04\"*\n" +
+	"sender_tag\x18\n" +
+	" \x01(\aR\tsenderTagJ\x04\b\x03\x10\x04\"*\n" +
 	"\fSendResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\";\n" +
 	"\x12AwaitUnsealRequest\x12%\n" +

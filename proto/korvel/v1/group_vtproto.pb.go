@@ -29,6 +29,7 @@ func (m *Record) CloneVT() *Record {
 	r.Kind = m.Kind
 	r.Epoch = m.Epoch
 	r.User = m.User
+	r.NeedsDeposit = m.NeedsDeposit
 	r.UnixMs = m.UnixMs
 	r.Abridgement = m.Abridgement.CloneVT()
 	if rhs := m.Body; rhs != nil {
@@ -439,7 +440,7 @@ func (m *SendRequest) CloneVT() *SendRequest {
 	r := new(SendRequest)
 	r.AfterSequence = m.AfterSequence
 	r.CommitPauseMs = m.CommitPauseMs
-	r.CanEscrow = m.CanEscrow
+	r.SenderTag = m.SenderTag
 	if rhs := m.Message; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -964,6 +965,16 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.NeedsDeposit {
+		i--
+		if m.NeedsDeposit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Abridgement != nil {
 		size, err := m.Abridgement.MarshalToSizedBufferVT(dAtA[:i])
@@ -1878,15 +1889,11 @@ func (m *SendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.CanEscrow {
+	if m.SenderTag != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.SenderTag))
 		i--
-		if m.CanEscrow {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
+		dAtA[i] = 0x55
 	}
 	if m.CommitPauseMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitPauseMs))
@@ -3070,6 +3077,9 @@ func (m *Record) SizeVT() (n int) {
 		l = m.Abridgement.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NeedsDeposit {
+		n += 2
+	}
 	if m.UnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
 	}
@@ -3416,8 +3426,8 @@ func (m *SendRequest) SizeVT() (n int) {
 	if m.CommitPauseMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitPauseMs))
 	}
-	if m.CanEscrow {
-		n += 2
+	if m.SenderTag != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4101,6 +4111,26 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsDeposit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsDeposit = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
@@ -6341,25 +6371,15 @@ func (m *SendRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CanEscrow", wireType)
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SenderTag", wireType)
 			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.SenderTag = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
 			}
-			m.CanEscrow = bool(v != 0)
+			m.SenderTag = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
