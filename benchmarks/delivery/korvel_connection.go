@@ -92,6 +92,7 @@ func (c *korvelConnection) callService(ctx context.Context, request *korvelv1.Re
 func (c *korvelConnection) sendMessage(ctx context.Context, g *group, body, generationID []byte) (uint64, error) {
 	c.mutex.Lock()
 	send := &korvelv1.SendRequest{Message: body, GenerationId: generationID, AfterSequence: c.findSubscription(g.number).cursor}
+	send.SenderTag = 1 // These messages use no ratchet, so those of siblings must not conflict.
 	c.mutex.Unlock()
 	response, err := c.callService(ctx, &korvelv1.Request{GroupId: g.id[:], Body: &korvelv1.Request_Send{Send: send}})
 	return response.GetSend().GetSequence(), err
