@@ -58,12 +58,15 @@ func (c *connector) maintainConnection() {
 		if c.failureCount >= len(c.nodes.addresses) {
 			waitBeforeRetry(c.client.ctx, nil, c.failureCount/len(c.nodes.addresses))
 		}
+		if c.failureCount > len(c.nodes.addresses) {
+			c.nodes.includeOtherNodes()
+		}
 	}
 }
 
 func (c *connector) newConnection() *connection {
 	conn := newConnection(c.client.ctx)
-	conn.minIsolatedUptime = computeMinIsolatedUptime(c.isolatedCount, len(c.nodes.addresses))
+	conn.minIsolatedUptime = computeMinIsolatedUptime(c.isolatedCount, len(c.nodes.addresses)+len(c.nodes.otherAddresses))
 	conn.minUnavailableUptime = c.minUnavailableUptime
 	return conn
 }

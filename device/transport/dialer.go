@@ -15,8 +15,9 @@ const hedgeDelay = 300 * time.Millisecond
 // all the others.
 type dialer struct {
 	dialContext func(ctx context.Context, network, address string) (net.Conn, error)
-	addresses   []string
-	nextIndex   int
+	// addresses are only the user's homes while otherAddresses has the remaining nodes.
+	addresses, otherAddresses []string
+	nextIndex                 int
 	// preferredAddress is the first that is dialled.
 	preferredAddress string
 }

@@ -29,8 +29,15 @@ func (c *connection) offerHomes(addresses []string) {
 	}
 }
 
-// adoptHomes makes d dial the known ones of homes first, and reports whether the preferred address changed.
+// includeOtherNodes makes d dial the nodes that are no homes next.
+func (d *dialer) includeOtherNodes() {
+	d.addresses, d.otherAddresses = slices.Insert(d.addresses, d.nextIndex, d.otherAddresses...), nil
+}
+
+// adoptHomes makes d dial only the known ones of homes, because any other node must first read all groups of the
+// user. It reports whether the preferred address changed.
 func (d *dialer) adoptHomes(homes []string, currentAddress string) (isChanged bool) {
+	d.includeOtherNodes()
 	if currentAddress != d.preferredAddress { // The first is near a node that only a failure led to.
 		homes = slices.Clone(homes)
 		rand.Shuffle(len(homes), reflect.Swapper(homes))
@@ -41,16 +48,10 @@ func (d *dialer) adoptHomes(homes []string, currentAddress string) (isChanged bo
 	if isChanged {
 		d.preferredAddress = homes[index]
 	}
-	getRank := func(address string) int {
-		switch {
-		case address == d.preferredAddress:
-			return 0
-		case slices.Contains(homes, address):
-			return 1
-		}
-		return 2
+	isOther := func(address string) bool { return address != d.preferredAddress && !slices.Contains(homes, address) }
+	if kept := slices.DeleteFunc(slices.Clone(d.addresses), isOther); len(kept) > 1 {
+		d.addresses, d.otherAddresses = kept, slices.DeleteFunc(d.addresses, func(address string) bool { return !isOther(address) })
 	}
-	slices.SortStableFunc(d.addresses, func(a, b string) int { return getRank(a) - getRank(b) })
 	d.nextIndex = (slices.Index(d.addresses, currentAddress) + 1) % len(d.addresses)
 	return isChanged
 }

@@ -17,4 +17,11 @@ func TestDialerPrefersOnlyKnownHomes(t *testing.T) {
 	if next := d.addresses[d.nextIndex]; next != "c" {
 		t.Errorf("the address after the failed home is %q, expected the other home c", next)
 	}
+	if len(d.addresses) != 2 {
+		t.Errorf("the dialer cycles through %v, expected only the homes", d.addresses)
+	}
+	d.includeOtherNodes()
+	if next := d.addresses[d.nextIndex]; len(d.addresses) != 6 || next == "c" || next == "e" {
+		t.Errorf("the next of %v is %q, expected six addresses and no home", d.addresses, next)
+	}
 }

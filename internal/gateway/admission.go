@@ -23,7 +23,7 @@ type Limits struct {
 	// MaxRequestBytes bounds the ordinary requests in flight (256 MiB). Requests with priority may
 	// use as much again, and so may unverified subscriptions.
 	MaxRequestBytes int64 `toml:"max_request_bytes,omitempty"`
-	// MaxHandshakesPerSecond bounds the rate of accepted connections (1,000 for each core).
+	// MaxHandshakesPerSecond bounds the rate of accepted connections (250 for each core).
 	MaxHandshakesPerSecond int64 `toml:"max_handshakes_per_second,omitempty"`
 	// MaxInputBytes bounds the large frames that are partly received (256 MiB).
 	MaxInputBytes int64 `toml:"max_input_bytes,omitempty"`
@@ -37,7 +37,7 @@ func (l Limits) WithDefaults() Limits {
 		MaxConnections:         cmp.Or(l.MaxConnections, 100_000),
 		MaxSessions:            cmp.Or(l.MaxSessions, 500_000),
 		MaxRequestBytes:        cmp.Or(l.MaxRequestBytes, 256<<20),
-		MaxHandshakesPerSecond: cmp.Or(l.MaxHandshakesPerSecond, 1000*int64(runtime.GOMAXPROCS(0))),
+		MaxHandshakesPerSecond: cmp.Or(l.MaxHandshakesPerSecond, 250*int64(runtime.GOMAXPROCS(0))),
 		MaxInputBytes:          cmp.Or(l.MaxInputBytes, 256<<20),
 		MaxOutputBytes:         cmp.Or(l.MaxOutputBytes, 256<<20),
 	}

@@ -57,8 +57,8 @@ func (s *Server) Serve() {
 	go func() { _ = s.httpServer.Serve(s.httpQueue) }()
 	limits := s.gateway.limits
 	handshakes := rate.NewLimiter(rate.Limit(limits.MaxHandshakesPerSecond), int(limits.MaxHandshakesPerSecond/10+1))
-	// During a reconnect storm, connections wait in the kernel's backlog and cost no CPU.
-	for handshakes.Wait(s.gateway.ctx) == nil {
+	// During a reconnect storm, connections wait in the kernel's backlog and cost no CPU. See journal/zone-failover.md.
+	for s.gateway.ctx.Err() == nil {
 		switch raw, err := s.listener.Accept(); {
 		case errors.Is(err, net.ErrClosed):
 			return
@@ -68,8 +68,12 @@ func (s *Server) Serve() {
 		case s.gateway.socketCount.Load() >= limits.MaxConnections:
 			s.gateway.metrics.shedRequests.WithLabelValues("connections").Inc()
 			_ = raw.Close()
+		case isAbandoned(raw):
+			s.gateway.metrics.shedRequests.WithLabelValues("handshakes").Inc()
+			_ = raw.Close()
 		default:
 			go s.completeHandshake(newSocket(s.gateway, raw, s.tlsConfig))
+			_ = handshakes.Wait(s.gateway.ctx)
 		}
 	}
 }
