@@ -101,17 +101,23 @@ func (l *eventLog) appendEvent(event logEvent) {
 	l.endPosition, l.lastHash = l.endPosition+1, hash
 }
 
+// startSegment allocates a little more than the previous segment needed. Growing the slices instead would
+// allocate five times their size.
 func (l *eventLog) startSegment() {
 	next, count := &segment{firstPosition: l.endPosition}, len(l.segments)
-	if count > 0 {
-		l.headerBytes += l.segments[count-1].countHeaderBytes()
-	}
 	if count >= bodySegmentCount {
 		oldest := l.segments[count-bodySegmentCount]
 		if cap(oldest.bodies) <= 2*maxSegmentBytes {
 			next.bodies = oldest.bodies[:0]
 		}
 		oldest.bodies = nil
+	}
+	if count > 0 {
+		previous := l.segments[count-1]
+		l.headerBytes += previous.countHeaderBytes()
+		next.entries = make([]logEntry, 0, min(len(previous.entries)*9/8, maxSegmentEvents))
+		next.headers = make([]byte, 0, min(len(previous.headers)*9/8, maxSegmentBytes))
+		next.bodies = slices.Grow(next.bodies, min(len(previous.bodies)*9/8, maxSegmentBytes))
 	}
 	l.segments = append(l.segments, next)
 	for l.headerBytes > maxHeaderBytes {
