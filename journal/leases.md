@@ -25,3 +25,14 @@ handover. Sending the lease table to the successor would need the old leader to 
 other leader came between. Instead the shard stores the set of gateways that may hold a lease: one log entry before a
 gateway's first grant and one after its last has expired. A new leader waits only until those have confirmed, which on
 the tests' simulated clock takes no time. A gateway that died with the old leader still costs the 2.1 s.
+
+**That wait began at the election.** When a zone is cut off, the account's leader and a gateway are lost together, so
+the lockout took the election (0.6 to 1.1 s) plus 2.1 s. One took 3.7 s on separate machines, against a goal of 3 s.
+
+| Option | Decision |
+|---|---|
+| A term of 1.2 s | Leases would lapse in every election. Not built |
+| Count from the new leader's own last heartbeat | Wrong: the old leader may have granted leases with the third replica meanwhile |
+| Each vote says how long ago its sender led or heard a leader, and the winner counts from the latest such time | Built. A grant's quorum and the electing quorum share a member. A vote without the field, or a restart, counts as now |
+
+The election now overlaps the wait, so the floor after a partition is one term. Only durations cross the network.

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -98,6 +100,31 @@ func TestLeaderPartition(t *testing.T) {
 			c.setBlocked(leader, false, false)
 			w.stopAndVerify()
 		})
+	}
+}
+
+func TestPredecessorEndFollowsTheLastReadAndPrecedesTheElection(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	findReplica := func(id shard.NodeID) shard.Replica {
+		replica, _ := c.machines[id].replicas.Load(accountShard)
+		return replica.(shard.Replica)
+	}
+	var leader shard.NodeID
+	var readStart time.Time
+	waitUntil(t, "a read", func() (bool, any) {
+		leader, readStart = c.findLeader(accountShard), time.Now()
+		err := findReplica(leader).ReadBarrier(t.Context())
+		return err == nil, err
+	})
+	c.setBlocked(leader, true, true)
+	var successor context.Context
+	waitUntil(t, "a successor", func() (bool, any) {
+		successor = cmp.Or(findReplica(leader%3+1).LeaderContext(), findReplica((leader+1)%3+1).LeaderContext())
+		return successor != nil, nil
+	})
+	if end := shard.GetPredecessorEnd(successor); end.Before(readStart) || time.Since(end) < c.template.Tuning.TickInterval {
+		t.Errorf("the predecessor ended %v after its last read and %v ago", end.Sub(readStart), time.Since(end))
 	}
 }
 

@@ -31,7 +31,7 @@ type leaseTable struct {
 	// lifetime is the lease term with a margin of 5% for clock rates.
 	lifetime time.Duration
 	// inheritedExpiry bounds the grants of earlier leaders. A quorum confirmed each of them after
-	// it was requested, so each was requested before this leader's election.
+	// it was requested, so each was requested before shard.GetPredecessorEnd.
 	inheritedExpiry time.Time
 	changed         notifier
 
@@ -56,9 +56,12 @@ type leaseGrant struct {
 	expiry time.Time
 }
 
-func newLeaseTable(s *service) *leaseTable {
+func newLeaseTable(ctx context.Context, s *service) *leaseTable {
 	lifetime := s.config.LeaseTerm + s.config.LeaseTerm/20
-	return &leaseTable{service: s, lifetime: lifetime, inheritedExpiry: time.Now().Add(lifetime), changed: newNotifier(), holders: map[uint64]*leaseHolder{}}
+	return &leaseTable{
+		service: s, lifetime: lifetime, inheritedExpiry: shard.GetPredecessorEnd(ctx).Add(lifetime),
+		changed: newNotifier(), holders: map[uint64]*leaseHolder{},
+	}
 }
 
 func (s *service) serveLease(request shard.Request) {

@@ -124,7 +124,7 @@ func (s *service) getLeader(ctx context.Context) *leader {
 		return nil
 	}
 	if s.leader == nil || s.leader.ctx.Done() != ctx.Done() {
-		s.leader = &leader{ctx, newLeaseTable(s), newPublisher(s), newReconciler(s)}
+		s.leader = &leader{ctx, newLeaseTable(ctx, s), newPublisher(s), newReconciler(s)}
 	}
 	return s.leader
 }

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
 )
 
@@ -60,7 +62,7 @@ func (r *replica) observeRole(ready raft.Ready) {
 // beginLeadership runs when the first entry of the leader's term is applied.
 func (r *replica) beginLeadership() {
 	current := &leadership{term: r.record.Term, followers: map[ReplicaID]*follower{}}
-	current.ctx, current.cancel = context.WithCancelCause(context.Background())
+	current.ctx, current.cancel = context.WithCancelCause(shard.WithPredecessorEnd(context.Background(), r.leaderContactTime))
 	for index := range current.recentCommits {
 		current.recentCommits[index] = r.commitIndex
 	}
@@ -88,6 +90,7 @@ func (r *replica) endLeadership() {
 	if ended == nil {
 		return
 	}
+	r.leaderContactTime = time.Now()
 	r.intake.mutex.Lock()
 	r.leadership.Store(nil)
 	ended.cancel(shard.ErrNotLeader)
@@ -161,4 +164,23 @@ func (r *replica) sendVoteRequest(request *raftpb.Message) {
 	case !r.host.disk.isFull.Load():
 		r.sendMessage(request)
 	}
+}
+
+func (r *replica) recordLeaderContact() {
+	r.lastContactTick, r.leaderContactTime = r.host.loop.tickCount, time.Now()
+}
+
+// sendVote reports the nanoseconds since leaderContactTime in a field that Raft leaves unused. The quorum that
+// confirmed any read of an earlier leader shares a member with the electing quorum, so the winner's
+// leaderContactTime follows the start of that read. P6 depends on this; see journal/leases.md.
+func (r *replica) sendVote(vote *raftpb.Message) {
+	vote.Index = new(uint64(time.Since(r.leaderContactTime)))
+	r.queueMessage(peer.LaneControl, vote)
+}
+
+func (r *replica) receiveVote(vote *raftpb.Message) {
+	if contactTime := time.Now().Add(-time.Duration(vote.GetIndex())); contactTime.After(r.leaderContactTime) {
+		r.leaderContactTime = contactTime
+	}
+	r.stepMessage(vote)
 }

@@ -63,6 +63,8 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	case messageType == raftpb.MsgHeartbeat:
 		message.Index = new(r.replicatedIndex) // Raft leaves this field of a heartbeat unused
 		r.queueMessage(peer.LaneControl, message)
+	case messageType == raftpb.MsgVoteResp:
+		r.sendVote(message)
 	default:
 		r.queueMessage(peer.LaneControl, message)
 	}

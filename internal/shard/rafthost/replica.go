@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -66,6 +67,8 @@ type replica struct {
 	recentCommandCount float64
 	createdTick        int
 	lastContactTick    int // of the last message from a leader
+	// leaderContactTime is the latest time at which this replica, or one that voted for it, led or heard a leader.
+	leaderContactTime time.Time
 	// absentVoters are those for which an unverified replica waits.
 	absentVoters []ReplicaID
 	// ignoredTickCount is the number of ticks in which an unverified replica has ignored a heartbeat.
@@ -124,6 +127,7 @@ func (r *replica) startRaft() {
 		panic(err) // the configuration is constant
 	}
 	r.raft, r.role, r.leader, r.dispatchedIndex = node, raft.StateFollower, 0, r.applied.Index
+	r.leaderContactTime = time.Now()
 }
 
 func (r *replica) stopRaft() {
@@ -207,14 +211,15 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 	isAccepted := false
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
-		r.lastContactTick, r.replicatedIndex = r.host.loop.tickCount, max(r.replicatedIndex, message.GetIndex())
+		r.recordLeaderContact()
+		r.replicatedIndex = max(r.replicatedIndex, message.GetIndex())
 		// Verification has deposed the leader of an earlier term, which Raft's response tells it.
 		isDeposed := message.GetTerm() < r.record.Term
 		if isAccepted = isDeposed || message.GetCommit() <= r.log.getLastIndex(); !isAccepted {
 			r.markStale("the leader has an acknowledgement for an entry that the log lacks")
 		}
 	case raftpb.MsgApp:
-		r.lastContactTick = r.host.loop.tickCount
+		r.recordLeaderContact()
 		isAccepted = len(message.Entries) == 0 || r.canStoreEntries()
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		r.receiveVoteRequest(message)
@@ -228,7 +233,9 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 		// has the new term would take it for the follower's last index and send a snapshot.
 		reportsOnlyTerm := message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetIndex() == 0
 		isAccepted = !reportsOnlyTerm || message.GetTerm() > r.raft.BasicStatus().GetTerm()
-	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	case raftpb.MsgVoteResp:
+		r.receiveVote(message)
+	case raftpb.MsgPreVoteResp:
 		isAccepted = true
 	}
 	if isAccepted {
