@@ -6,17 +6,18 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
 	// drainTimeout is short, because the previous node keeps pushing, and may be the overloaded one.
 	drainTimeout = 2 * time.Second
-	// A client skips up to maxSkippedNodes that send nothing within firstByteTimeout and two round trips.
+	// A client skips up to maxSkippedNodes that are silent for firstByteTimeout and two round trips. After the
+	// first byte it waits twice as long, because a skip then wastes the TLS computation of a node that is only busy.
 	firstByteTimeout  = 400 * time.Millisecond
 	maxSkippedNodes   = 2
 	drainPollInterval = 250 * time.Millisecond
@@ -71,24 +72,33 @@ func (c *connection) open(config Config, nodes *dialer, timeout time.Duration) e
 	return context.Cause(c.ctx)
 }
 
-// connectToNextNode may skip a node whose kernel accepts the connection while its process is silent.
+// connectToNextNode may skip a node that accepts the connection and is silent at any step of the handshake.
 func (c *connection) connectToNextNode(config Config, nodes *dialer, maySkip bool) (isSilent bool, _ error) {
-	start := time.Now()
 	dialed := nodes.dialNextNode(c.ctx)
 	if c.address = dialed.address; dialed.err != nil {
 		return false, dialed.err
 	}
 	context.AfterFunc(c.ctx, func() { _ = dialed.socket.Close() })
-	var isSkipped atomic.Bool
-	timer := time.AfterFunc(firstByteTimeout+2*time.Since(start), func() {
-		if maySkip && c.health.getLastReadTime() == 0 {
-			isSkipped.Store(true)
-			_ = dialed.socket.Close()
+	connectTime := traffic.ReadClock()
+	result := make(chan error, 1)
+	go func() { result <- c.openStream(config, monitoredSocket{dialed.socket, &c.health}) }()
+	for maySkip {
+		deadline := connectTime + firstByteTimeout
+		if readTime := c.health.getLastReadTime(); readTime >= connectTime {
+			deadline = readTime + 2*firstByteTimeout
 		}
-	})
-	defer timer.Stop()
-	err := c.openStream(config, monitoredSocket{dialed.socket, &c.health})
-	return isSkipped.Load(), err
+		remaining := deadline + 2*dialed.duration - traffic.ReadClock()
+		if remaining <= 0 && len(result) == 0 {
+			_ = dialed.socket.Close()
+			return true, <-result
+		}
+		select {
+		case err := <-result:
+			return false, err
+		case <-backoff.StartTimer(remaining):
+		}
+	}
+	return false, <-result
 }
 
 func (c *connection) openStream(config Config, socket net.Conn) (err error) {

@@ -23,9 +23,10 @@ type dialer struct {
 }
 
 type dialResult struct {
-	address string
-	socket  net.Conn
-	err     error
+	address  string
+	socket   net.Conn
+	duration time.Duration
+	err      error
 }
 
 func newDialer(config Config) *dialer {
@@ -83,8 +84,9 @@ func (d *dialer) startDial(ctx context.Context, results chan<- dialResult) {
 	address := d.addresses[d.nextIndex]
 	d.nextIndex = (d.nextIndex + 1) % len(d.addresses)
 	go func() {
+		start := time.Now()
 		socket, err := d.dialContext(ctx, "tcp", address)
-		results <- dialResult{address, socket, err}
+		results <- dialResult{address, socket, time.Since(start), err}
 	}()
 }
 

@@ -81,3 +81,22 @@ func TestNodeThatAcceptsAndStaysSilentIsSkipped(t *testing.T) {
 		t.Fatalf("the client waited for the silent node; error %v", err)
 	}
 }
+
+func TestNodeThatBecomesSilentDuringTheHandshakeIsSkipped(t *testing.T) {
+	config := startNodePair(t, fakeNode{}, fakeNode{})
+	config.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address != config.PreferredAddress {
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+		closed, readCount := make(chan struct{}), 0
+		return dialIntercepted(ctx, address, func() {
+			if readCount++; readCount > 1 {
+				<-closed
+			}
+		}, func() { close(closed) })
+	}
+	conn := newConnection(t.Context())
+	if err := conn.open(config, newDialer(config), minReadTimeout); conn.address == config.PreferredAddress {
+		t.Fatalf("the client waited for the silent node; error %v", err)
+	}
+}
