@@ -81,3 +81,9 @@ Apply now repeats it.
 
 Each connected reader pays one round trip in such an epoch. The leader gives the recipients to one and holds the others for up to 1 s, or a large
 group would upload a deposit for each member. Whether a device can deposit is now a property of its account row, so a thief cannot opt out.
+
+## Two more losses, found by reading
+
+- **A device linked before the rejoin** is not a recipient of any deposit. Adding it would close each group's epoch, so `ApproveLink` rejoins first instead.
+- **A reader that resumes** after an error starts with the deposit's ratchets. If one sender had over 16,384 delivered messages in that epoch, the rest was a gap.
+  The reader then starts again at the eviction, and delivers nothing twice.

@@ -52,3 +52,17 @@ is more than seven joins behind looks for those copies.
 A pause was at most 1 s, so that no request outlasted the router's timeout. With a sender at 1.7 s and about 10 joins a second, a test had not ended after 50 s.
 Pauses now reach 5 s. A paused commit gets a conflict after 2 s, and a sender whose pause cannot start within 2 s asks again at its next refusal.
 The same test then ended after 27 s, set-up included. A round trip above 5 s can still starve.
+
+## Late messages after a lockout
+
+The checker excused every message between a malformed commit or a hijacked leaf and the user's next join. That hid two kinds that can be read: those of
+an evicted period, and those that a member sent in an earlier epoch before it saw the commit. A test showed that after a malformed commit nobody at all read
+the second kind, because every device had deleted its state.
+
+| Option | Verdict |
+|---|---|
+| Every commit closes the earlier epochs | Senders in busy groups would lose most races |
+| Keep the whole state of a lost group | Every user of the state would have to tell it from a current one |
+| Keep only the unused message keys, and read the log up to the next join with the reader of deposits | Chosen |
+
+That fetch omits the commits' bodies, since each member of a repaired group would otherwise download the resync too.

@@ -5,26 +5,35 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/deviceengine/storepb"
 	"korvel.example/korvel/internal/escrow"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// errNoEscrow reports that an epoch has no deposit that this device can use.
-var errNoEscrow = errors.New("device: the epoch has no usable deposit")
+var errNoMessageKey = errors.New("device: no message key applies to the record")
 
-// evictionReader reads the messages that a group accepted while the user was evicted (P7). It follows
-// the group's public state, and takes each epoch's message keys from escrow.
-type evictionReader struct {
+// exportedKeyReader reads the messages that a group accepted while the device had no state, above all while
+// the user was evicted (P7). It follows the group's public state, and is given each epoch's message keys.
+type exportedKeyReader struct {
 	group *group
 	// epochs holds the epochs in which a message can still follow.
-	epochs map[uint64]*escrowedEpoch
+	epochs map[uint64]*exportedEpoch
+	// sentMessages are not delivered.
+	sentMessages []*storepb.SentMessage
+	// isResumed means that the ratchets have not seen the messages up to the cursor.
+	isResumed bool
 }
 
-type escrowedEpoch struct {
+func newExportedKeyReader(g *group) *exportedKeyReader {
+	return &exportedKeyReader{group: g, epochs: map[uint64]*exportedEpoch{}}
+}
+
+type exportedEpoch struct {
 	// public is nil until a record needs it or it follows from the previous epoch.
 	public *mls.PublicGroup
 	// proposals are those of the service.
@@ -39,18 +48,48 @@ type escrowedEpoch struct {
 // readEvictedPeriod advances the cursor from the commit at evictionSequence to just before joinSequence.
 // The caller holds joinMutex. After an error or a restart, the next call continues at the cursor.
 func (g *group) readEvictedPeriod(ctx context.Context, evictionSequence, joinSequence uint64) error {
-	r := &evictionReader{group: g, epochs: map[uint64]*escrowedEpoch{}}
-	for cursor := max(g.getView().sequence, evictionSequence); evictionSequence != 0 && cursor+1 < joinSequence; {
-		request := &korvelv1.FetchRequest{AfterSequence: cursor}
-		request.MaxBytes = uint32(min((joinSequence-cursor)*estimatedRecordBytes, foregroundFetchBytes))
-		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
-		records := response.GetFetch().GetRecords()
-		if err != nil || len(records) == 0 || records[0].Sequence <= cursor {
-			return err
+	if evictionSequence == 0 {
+		return nil
+	}
+	r, cursor := newExportedKeyReader(g), max(g.getView().sequence, evictionSequence)
+	r.isResumed = cursor > evictionSequence
+	err := r.readWithDeposits(ctx, cursor, joinSequence)
+	if errors.Is(err, mls.ErrGenerationLimit) { // The delivered messages must advance the ratchets again.
+		return newExportedKeyReader(g).readWithDeposits(ctx, evictionSequence, joinSequence)
+	}
+	return err
+}
+
+// fetchPages yields the records between request.AfterSequence and endSequence, both exclusive. An error is last.
+func (g *group) fetchPages(
+	ctx context.Context, request *korvelv1.FetchRequest, endSequence uint64,
+) iter.Seq2[[]*korvelv1.Record, error] {
+	isBeyondEnd := func(record *korvelv1.Record) bool { return record.Sequence >= endSequence }
+	return func(yield func([]*korvelv1.Record, error) bool) {
+		for cursor := request.AfterSequence; cursor+1 < endSequence; {
+			page := request.CloneVT()
+			page.AfterSequence = cursor
+			page.MaxBytes = uint32(min((endSequence-cursor)*estimatedRecordBytes, foregroundFetchBytes))
+			response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: page}})
+			if err = cmp.Or(err, g.device.writer.WaitForCapacity(ctx)); err != nil {
+				yield(nil, err)
+				return
+			}
+			records := response.GetFetch().GetRecords()
+			if len(records) == 0 || records[0].Sequence <= cursor {
+				return
+			}
+			cursor = records[len(records)-1].Sequence
+			if !yield(slices.DeleteFunc(records, isBeyondEnd), nil) {
+				return
+			}
 		}
-		cursor = records[len(records)-1].Sequence
-		records = slices.DeleteFunc(records, func(record *korvelv1.Record) bool { return record.Sequence >= joinSequence })
-		if err := r.downloadDeposits(ctx, records); err != nil {
+	}
+}
+
+func (r *exportedKeyReader) readWithDeposits(ctx context.Context, afterSequence, endSequence uint64) error {
+	for records, err := range r.group.fetchPages(ctx, &korvelv1.FetchRequest{AfterSequence: afterSequence}, endSequence) {
+		if err := cmp.Or(err, r.downloadDeposits(ctx, records)); err != nil {
 			return err
 		}
 		for _, record := range records {
@@ -58,19 +97,16 @@ func (g *group) readEvictedPeriod(ctx context.Context, evictionSequence, joinSeq
 				return err
 			}
 		}
-		if err := g.device.writer.WaitForCapacity(ctx); err != nil {
-			return err
-		}
 	}
 	return nil
 }
 
-func (r *evictionReader) getEpoch(number uint64) *escrowedEpoch {
-	r.epochs[number] = cmp.Or(r.epochs[number], &escrowedEpoch{})
+func (r *exportedKeyReader) getEpoch(number uint64) *exportedEpoch {
+	r.epochs[number] = cmp.Or(r.epochs[number], &exportedEpoch{})
 	return r.epochs[number]
 }
 
-func (r *evictionReader) applyRecord(ctx context.Context, record *korvelv1.Record) error {
+func (r *exportedKeyReader) applyRecord(ctx context.Context, record *korvelv1.Record) error {
 	g, epoch := r.group, r.getEpoch(record.Epoch)
 	if record.Kind == korvelv1.Record_MESSAGE && epoch.messageKeys != nil {
 		if err := r.openEpoch(ctx, record.Epoch, epoch); err != nil && !isUnusable(err) {
@@ -79,6 +115,10 @@ func (r *evictionReader) applyRecord(ctx context.Context, record *korvelv1.Recor
 		epoch.messageKeys = nil
 	}
 	return g.device.config.Shared.limiter.run(ctx, func() error {
+		plaintext, readErr := epoch.decryptMessage(record)
+		if isTransient(readErr) || r.isResumed && errors.Is(readErr, mls.ErrGenerationLimit) {
+			return readErr
+		}
 		return g.update(func(t *transaction) error {
 			if record.Sequence <= t.sequence {
 				return nil
@@ -86,10 +126,10 @@ func (r *evictionReader) applyRecord(ctx context.Context, record *korvelv1.Recor
 			t.reportGap(record.Sequence - 1)
 			switch record.Kind {
 			case korvelv1.Record_MESSAGE:
-				if plaintext, err := epoch.decryptMessage(record); err == nil {
-					t.addEvent(EventMessage, record, plaintext)
-				} else {
+				if readErr != nil {
 					t.reportGap(record.Sequence)
+				} else if !r.isSentMessage(record) {
+					t.addEvent(EventMessage, record, plaintext)
 				}
 			case korvelv1.Record_COMMIT:
 				if epoch.public != nil {
@@ -107,7 +147,7 @@ func (r *evictionReader) applyRecord(ctx context.Context, record *korvelv1.Recor
 
 // downloadDeposits requests the deposits that records need all at once. With a round trip for each epoch,
 // a busy group would advance faster than a phone reads it.
-func (r *evictionReader) downloadDeposits(ctx context.Context, records []*korvelv1.Record) error {
+func (r *exportedKeyReader) downloadDeposits(ctx context.Context, records []*korvelv1.Record) error {
 	var numbers []uint64
 	for _, record := range records {
 		if epoch := r.getEpoch(record.Epoch); record.Kind == korvelv1.Record_MESSAGE && !epoch.isRequested {
@@ -140,7 +180,7 @@ func (g *group) downloadDeposit(ctx context.Context, epoch uint64) (*korvelv1.Ge
 	}
 }
 
-func (r *evictionReader) openEpoch(ctx context.Context, number uint64, epoch *escrowedEpoch) (err error) {
+func (r *exportedKeyReader) openEpoch(ctx context.Context, number uint64, epoch *exportedEpoch) (err error) {
 	if epoch.public == nil {
 		if epoch.public, err = r.group.downloadEpoch(ctx, number); err != nil {
 			return err
@@ -164,10 +204,13 @@ func (g *group) downloadEpoch(ctx context.Context, epoch uint64) (*mls.PublicGro
 	return public, err
 }
 
-func (e *escrowedEpoch) decryptMessage(record *korvelv1.Record) ([]byte, error) {
+func (e *exportedEpoch) decryptMessage(record *korvelv1.Record) ([]byte, error) {
+	if record.Kind != korvelv1.Record_MESSAGE || e.messages == nil {
+		return nil, errNoMessageKey
+	}
 	message, err := mls.ParseMessage(record.Body)
-	if err != nil || e.messages == nil {
-		return nil, cmp.Or(err, errNoEscrow)
+	if err != nil {
+		return nil, err
 	}
 	decrypted, err := e.messages.Decrypt(message, func(sender *mls.LeafNode) error { return checkSubmitter(record, sender) })
 	if err != nil {

@@ -64,3 +64,18 @@ func TestDepositsAreRequestedTogetherAndABadOneIsAGap(t *testing.T) {
 		t.Errorf("%d deposits had arrived at the first event, expected all %d", count, epochCount+1)
 	}
 }
+
+func TestDeviceLinkedDuringAnEvictionReadsTheLaterMessages(t *testing.T) {
+	h := newHarness(t)
+	laptop, colleague := h.enrolUser(), h.enrolUser()
+	// Neither sibling has reached the rejoin of this group yet.
+	delayRejoin := func(config *deviceengine.Config) { config.Hooks.DisableRefresh = true }
+	phone := h.linkDevice(laptop, delayRejoin)
+	group := h.createGroup(colleague, phone)
+	h.evictUser(group, colleague, laptop, phone)
+	phone.Connect()
+	h.requireSuccess(phone.Revoke(h.ctx, laptop.ID()))
+	replacement := h.linkDevice(phone, delayRejoin)
+	h.requireSuccess(colleague.Send(h.ctx, group, []byte("text")))
+	h.requireTexts(replacement, group, "text")
+}

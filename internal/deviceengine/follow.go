@@ -38,7 +38,9 @@ func (g *group) followLog(ctx context.Context) (err error) {
 		case view.needsJoin():
 			err = g.device.runDeferred(ctx, estimatedJoinBytes, g.join)
 		case view.needsRemoval():
-			err = g.update((*transaction).applyIndexedRemoval)
+			if err = g.readLateMessages(ctx, view.getLatestRemoval()); err == nil {
+				err = g.update((*transaction).applyIndexedRemoval)
+			}
 		default:
 			g.schedule()
 			return nil

@@ -78,6 +78,8 @@ type progress struct {
 	lockoutEpoch uint64
 	// joinSequence is the record after which the device has verified every commit. It is zero from the creation.
 	joinSequence uint64
+	// lastEpochs is an encoded storepb.LastEpochs, or empty.
+	lastEpochs string
 }
 
 // groupView is what is known about a group without loading its state.

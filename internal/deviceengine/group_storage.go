@@ -220,7 +220,7 @@ func encodeProgress(id GroupID, p progress) store.Change {
 	return encodeChange(progressPrefix+id.String(), &storepb.Progress{
 		Status: uint32(p.status), Sequence: p.sequence, Epoch: p.epoch, RevocationCount: p.revocationCount,
 		CredentialEpoch: p.credentialEpoch, RepairUnixMs: p.repairTime, UpdateUnixMs: p.updateTime, MemberCount: p.memberCount,
-		LockoutEpoch: p.lockoutEpoch, JoinSequence: &p.joinSequence,
+		LockoutEpoch: p.lockoutEpoch, JoinSequence: &p.joinSequence, LastEpochs: []byte(p.lastEpochs),
 	})
 }
 
@@ -231,6 +231,7 @@ func decodeProgress(value []byte) (progress, error) {
 		status: groupStatus(stored.Status), sequence: stored.Sequence, epoch: stored.Epoch, revocationCount: stored.RevocationCount,
 		credentialEpoch: stored.CredentialEpoch, repairTime: stored.RepairUnixMs, updateTime: stored.UpdateUnixMs, memberCount: stored.MemberCount,
 		lockoutEpoch: stored.LockoutEpoch, joinSequence: *cmp.Or(stored.JoinSequence, &stored.Sequence),
+		lastEpochs: string(stored.LastEpochs),
 	}, err
 }
 

@@ -62,7 +62,9 @@ func (g *group) join(ctx context.Context) error {
 	defer g.schedule()
 	joined, err := g.findUsableJoin(ctx, view)
 	if err == nil {
-		if err := g.readEvictedPeriod(ctx, joined.evictionSequence, joined.sequence); err != nil {
+		if err := g.readLateMessages(ctx, cmp.Or(joined.evictionSequence, joined.sequence)); err != nil {
+			return err
+		} else if err := g.readEvictedPeriod(ctx, joined.evictionSequence, joined.sequence); err != nil {
 			return err
 		}
 		return g.update(func(t *transaction) error { return t.adoptJoin(joined) })
@@ -284,7 +286,7 @@ func (t *transaction) adoptJoin(joined *joinedState) error {
 	} else {
 		t.reportGap(min(joined.previousMemberSequence, joined.sequence-1))
 	}
-	t.sequence, t.lockoutEpoch = joined.sequence, 0
+	t.sequence, t.lockoutEpoch, t.lastEpochs = joined.sequence, 0, ""
 	if joined.Group.Epoch() > 0 {
 		t.joinSequence = joined.sequence
 	}

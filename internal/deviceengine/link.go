@@ -155,6 +155,9 @@ func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
 	if err != nil {
 		return ID{}, err
 	}
+	if err := d.endEvictions(ctx); err != nil {
+		return ID{}, err
+	}
 	minEpochs, err := d.shrinkTransfer(ctx)
 	if err != nil {
 		return ID{}, err

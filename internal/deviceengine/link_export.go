@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/deviceengine/storepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
 
@@ -68,6 +69,25 @@ func (d *Device) shrinkTransfer(ctx context.Context) (minEpochs map[GroupID]uint
 	return minEpochs, runParallel(ctx, len(ids), maxParallelCalls, func(ctx context.Context, index int) error {
 		// The user's removal has the same effect.
 		if err := d.ResyncGroup(ctx, ids[index]); !errors.Is(err, ErrNotMember) {
+			return err
+		}
+		return nil
+	})
+}
+
+// endEvictions rejoins the groups that have evicted the user, and reads them up to the rejoin. No deposit is
+// encrypted to a device that is linked later, so it must start after those.
+func (d *Device) endEvictions(ctx context.Context) error {
+	if err := d.account.sync(ctx); err != nil {
+		return err
+	}
+	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
+		view := g.getView()
+		precedesRejoin := view.status != statusNew && view.getLatestJoin() > view.sequence
+		return view.membership.GetState() != korvelv1.Membership_EVICTED && !precedesRejoin
+	})
+	return runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+		if err := d.SyncGroup(ctx, groups[index].id); !errors.Is(err, ErrNotMember) {
 			return err
 		}
 		return nil

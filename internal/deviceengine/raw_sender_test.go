@@ -174,3 +174,64 @@ func TestEvictedUserReadsTheMessagesOfAClientThatCannotDeposit(t *testing.T) {
 		})
 	}
 }
+
+func TestLockedOutDeviceReadsALateMessageOfItsLastEpoch(t *testing.T) {
+	for name, isMalformed := range map[string]bool{"hijacked leaf": false, "malformed commit": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			p := h.startProxy()
+			laptop, sender, colleague := h.enrolUser(), h.enrolUser(p.configureDevice), h.enrolUser()
+			phone := h.linkDevice(laptop)
+			group := h.createGroup(sender, laptop, colleague)
+			c := h.stealDevice(laptop, group)
+			p.setFrameEditor(dropPushes)
+			if isMalformed {
+				result := c.createUnusableCommit(c.Config, c.Groups[group].Group, mls.CommitOptions{})
+				// No resync may end the epoch before the message.
+				phone.Disconnect()
+				colleague.Disconnect()
+				c.submitOuterCommit(result.Message, result.GroupInfo)
+			} else {
+				phone.Disconnect()
+				c.installLeafOfUnknownEpoch()
+			}
+			h.requireSuccess(sender.Send(h.ctx, group, []byte("late")))
+			for _, reader := range []*fixture.Device{colleague, phone} {
+				event := h.receiveEvent(h.reopenDevice(reader, reader.Config.Store), deviceengine.EventMessage)
+				if string(event.Plaintext) != "late" {
+					t.Errorf("the device read %q, expected the late message", event.Plaintext)
+				}
+			}
+		})
+	}
+}
+
+func TestReadingOfAnEvictedPeriodResumesFarIntoARatchet(t *testing.T) {
+	h := newHarness(t)
+	p, laptop, colleague := h.startProxy(), h.enrolUser(), h.enrolUser()
+	phone := h.linkDevice(laptop, p.configureDevice)
+	group := h.createGroup(colleague, phone)
+	h.evictUser(group, colleague, laptop, phone)
+	c := h.copyDevice(colleague, group)
+	for _, generation := range []uint32{mls.MaxGenerationGap, 2 * mls.MaxGenerationGap} {
+		c.skipGenerations(generation) // This stands for as many messages.
+		h.requireNoError(c.submitMessage(c.encryptMessages(1)[0]))
+	}
+
+	// The fetch of the last message fails once.
+	lastSequence, step := c.Groups[group].Sequence+2, 0
+	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		for _, response := range frame.Responses {
+			records := response.GetFetch().GetRecords()
+			index := slices.IndexFunc(records, func(record *korvelv1.Record) bool { return record.Sequence == lastSequence })
+			if index > 0 && step == 0 {
+				response.GetFetch().Records, step = records[:index], 1
+			} else if index == 0 && step < 2 {
+				response.Body, step = &korvelv1.Response_Error{Error: korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "injected")}, 2
+			}
+		}
+	})
+	phone.Connect()
+	h.waitUntil("the phone has rejoined", func() bool { return phone.SyncGroup(h.ctx, group) == nil })
+	h.requireTexts(phone, group, "raw", "raw")
+}

@@ -160,7 +160,7 @@ func (t *transaction) dropState(status groupStatus, maxDelay time.Duration) {
 	g.lossCount = min(g.lossCount+1, 32)
 	delay := backoff.DrawJitter(maxDelay) + backoff.ComputeDelay(2*int(g.lossCount)-1, maxResyncBackoff)
 	g.mutex.Unlock()
-	t.groupState = groupState{tree: t.tree}
+	t.groupState, t.lastEpochs = groupState{tree: t.tree}, ""
 	t.status, t.repairTime, t.updateTime, t.lockoutEpoch = status, t.computeDueTime(delay), 0, 0
 }
 
@@ -300,6 +300,7 @@ func (t *transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool
 		return errCommitAbridged
 	}
 	t.followPublicCommit(t.mls.Public(), record, t.proposals)
+	lastEpochs := t.encodeLastEpochs()
 	switch {
 	case errors.Is(err, mls.ErrRemoved):
 		t.applyOwnRemoval(record)
@@ -311,7 +312,7 @@ func (t *transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool
 		d.config.Logger.Warn("malformed commit", "group", t.group.id, "sequence", record.Sequence, "error", err)
 		t.applyMalformedCommit(record, err)
 	}
-	t.epoch = max(t.epoch, record.Epoch+1)
+	t.epoch, t.lastEpochs = max(t.epoch, record.Epoch+1), lastEpochs
 	return nil
 }
 

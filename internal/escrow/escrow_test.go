@@ -55,16 +55,21 @@ func BenchmarkDeposit(b *testing.B) {
 		recipients := &korvelv1.EscrowRecipients{}
 		b.Run(fmt.Sprint("service/users=", userCount), func(b *testing.B) {
 			for b.Loop() {
-				recipients.Keys = nil
+				recipients.Keys, recipients.Users = nil, nil
 				for user := range userCount {
-					recipients.Keys = append(recipients.Keys, ListRecipients(testSecret, fmt.Sprint(user), [][]byte{publicKey, publicKey})...)
+					name := fmt.Sprintf("user%04d@example.com", user)
+					keys := ListRecipients(testSecret, name, [][]byte{publicKey, publicKey})
+					recipients.Keys = append(recipients.Keys, keys...)
+					recipients.Users = append(recipients.Users,
+						&korvelv1.EvictedUser{User: name, EvictionSequence: 1000, KeyCount: uint32(len(keys))})
 				}
 			}
 			b.ReportMetric(float64(recipients.SizeVT()), "bytes")
 		})
 		b.Run(fmt.Sprint("sender/users=", userCount), func(b *testing.B) {
+			isAdmitted := slices.Repeat([]bool{true}, userCount)
 			for b.Loop() {
-				request, err := EncryptDeposit(testGroupID, 7, testKeys, recipients)
+				request, err := EncryptDepositForUsers(testGroupID, 7, testKeys, recipients, isAdmitted)
 				if err != nil {
 					b.Fatal(err)
 				}

@@ -71,6 +71,11 @@ func (v *View) FetchRecords(id ID, user string, request *korvelv1.FetchRequest, 
 		// A missing segment counts as a backlog above the limit, so a refresh resyncs instead of waiting (P3).
 		v.err, response.Records, response.FirstSequence = nil, nil, max(request.AfterSequence+1, spans[0].FirstSequence)
 	}
+	for _, record := range response.Records {
+		if request.OmitCommitBodies && record.Kind == korvelv1.Record_COMMIT {
+			record.Body, record.Proposals = nil, nil
+		}
+	}
 	if count := len(response.Records); request.OnlyIfComplete && count > 0 && response.Records[count-1].Sequence < response.HeadSequence {
 		response.Records = nil
 	}

@@ -447,7 +447,9 @@ type Progress struct {
 	MemberCount     uint32                 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	LockoutEpoch    uint64                 `protobuf:"varint,9,opt,name=lockout_epoch,json=lockoutEpoch,proto3" json:"lockout_epoch,omitempty"`
 	// Absent in format version 1.
-	JoinSequence  *uint64 `protobuf:"varint,15,opt,name=join_sequence,json=joinSequence,proto3,oneof" json:"join_sequence,omitempty"`
+	JoinSequence *uint64 `protobuf:"varint,15,opt,name=join_sequence,json=joinSequence,proto3,oneof" json:"join_sequence,omitempty"`
+	// An encoded LastEpochs.
+	LastEpochs    []byte `protobuf:"bytes,20,opt,name=last_epochs,json=lastEpochs,proto3" json:"last_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +554,67 @@ func (x *Progress) GetJoinSequence() uint64 {
 	return 0
 }
 
+func (x *Progress) GetLastEpochs() []byte {
+	if x != nil {
+		return x.LastEpochs
+	}
+	return nil
+}
+
+// LastEpochs is what a device keeps after a commit that it cannot follow, to read late messages.
+type LastEpochs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By epoch: the result of mls.Group.ExportMessageKeys.
+	MessageKeys   map[uint64][]byte `protobuf:"bytes,1,rep,name=message_keys,json=messageKeys,proto3" json:"message_keys,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	SentMessages  []*SentMessage    `protobuf:"bytes,2,rep,name=sent_messages,json=sentMessages,proto3" json:"sent_messages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastEpochs) Reset() {
+	*x = LastEpochs{}
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastEpochs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastEpochs) ProtoMessage() {}
+
+func (x *LastEpochs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastEpochs.ProtoReflect.Descriptor instead.
+func (*LastEpochs) Descriptor() ([]byte, []int) {
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LastEpochs) GetMessageKeys() map[uint64][]byte {
+	if x != nil {
+		return x.MessageKeys
+	}
+	return nil
+}
+
+func (x *LastEpochs) GetSentMessages() []*SentMessage {
+	if x != nil {
+		return x.SentMessages
+	}
+	return nil
+}
+
 // GroupState is the part of a group's state that is read on first use.
 type GroupState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -569,7 +632,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +644,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +657,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupState) GetMlsState() []byte {
@@ -651,7 +714,7 @@ type SentMessage struct {
 
 func (x *SentMessage) Reset() {
 	*x = SentMessage{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +726,7 @@ func (x *SentMessage) String() string {
 func (*SentMessage) ProtoMessage() {}
 
 func (x *SentMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +739,7 @@ func (x *SentMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SentMessage.ProtoReflect.Descriptor instead.
 func (*SentMessage) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SentMessage) GetDigest() []byte {
@@ -717,7 +780,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +792,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +805,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Event) GetKind() uint32 {
@@ -818,7 +881,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +893,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +906,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -876,7 +939,7 @@ type TransferredGroup struct {
 
 func (x *TransferredGroup) Reset() {
 	*x = TransferredGroup{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +951,7 @@ func (x *TransferredGroup) String() string {
 func (*TransferredGroup) ProtoMessage() {}
 
 func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +964,7 @@ func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferredGroup.ProtoReflect.Descriptor instead.
 func (*TransferredGroup) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TransferredGroup) GetSequence() uint64 {
@@ -956,7 +1019,7 @@ type IdempotentSend struct {
 
 func (x *IdempotentSend) Reset() {
 	*x = IdempotentSend{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1031,7 @@ func (x *IdempotentSend) String() string {
 func (*IdempotentSend) ProtoMessage() {}
 
 func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1044,7 @@ func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotentSend.ProtoReflect.Descriptor instead.
 func (*IdempotentSend) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IdempotentSend) GetPlaintextMac() []byte {
@@ -1069,7 +1132,7 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\rFormerMembers\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\x06R\aentries\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12#\n" +
-	"\rjoin_sequence\x18\x03 \x01(\x04R\fjoinSequence\"\xfa\x02\n" +
+	"\rjoin_sequence\x18\x03 \x01(\x04R\fjoinSequence\"\x9b\x03\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -1080,8 +1143,17 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x0eupdate_unix_ms\x18\a \x01(\x03R\fupdateUnixMs\x12!\n" +
 	"\fmember_count\x18\b \x01(\rR\vmemberCount\x12#\n" +
 	"\rlockout_epoch\x18\t \x01(\x04R\flockoutEpoch\x12(\n" +
-	"\rjoin_sequence\x18\x0f \x01(\x04H\x00R\fjoinSequence\x88\x01\x01B\x10\n" +
-	"\x0e_join_sequence\"\xfb\x01\n" +
+	"\rjoin_sequence\x18\x0f \x01(\x04H\x00R\fjoinSequence\x88\x01\x01\x12\x1f\n" +
+	"\vlast_epochs\x18\x14 \x01(\fR\n" +
+	"lastEpochsB\x10\n" +
+	"\x0e_join_sequence\"\xe8\x01\n" +
+	"\n" +
+	"LastEpochs\x12S\n" +
+	"\fmessage_keys\x18\x01 \x03(\v20.korvel.device.store.LastEpochs.MessageKeysEntryR\vmessageKeys\x12E\n" +
+	"\rsent_messages\x18\x02 \x03(\v2 .korvel.device.store.SentMessageR\fsentMessages\x1a>\n" +
+	"\x10MessageKeysEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xfb\x01\n" +
 	"\n" +
 	"GroupState\x12\x1b\n" +
 	"\tmls_state\x18\x01 \x01(\fR\bmlsState\x12\x1c\n" +
@@ -1140,34 +1212,38 @@ func file_internal_deviceengine_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_deviceengine_storepb_store_proto_rawDescData
 }
 
-var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_deviceengine_storepb_store_proto_goTypes = []any{
 	(*Account)(nil),          // 0: korvel.device.store.Account
 	(*ReplacedLeaf)(nil),     // 1: korvel.device.store.ReplacedLeaf
 	(*EpochTransfer)(nil),    // 2: korvel.device.store.EpochTransfer
 	(*FormerMembers)(nil),    // 3: korvel.device.store.FormerMembers
 	(*Progress)(nil),         // 4: korvel.device.store.Progress
-	(*GroupState)(nil),       // 5: korvel.device.store.GroupState
-	(*SentMessage)(nil),      // 6: korvel.device.store.SentMessage
-	(*Event)(nil),            // 7: korvel.device.store.Event
-	(*MemberChange)(nil),     // 8: korvel.device.store.MemberChange
-	(*TransferredGroup)(nil), // 9: korvel.device.store.TransferredGroup
-	(*IdempotentSend)(nil),   // 10: korvel.device.store.IdempotentSend
-	nil,                      // 11: korvel.device.store.Account.EpochStartUnixMsEntry
-	nil,                      // 12: korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	(*LastEpochs)(nil),       // 5: korvel.device.store.LastEpochs
+	(*GroupState)(nil),       // 6: korvel.device.store.GroupState
+	(*SentMessage)(nil),      // 7: korvel.device.store.SentMessage
+	(*Event)(nil),            // 8: korvel.device.store.Event
+	(*MemberChange)(nil),     // 9: korvel.device.store.MemberChange
+	(*TransferredGroup)(nil), // 10: korvel.device.store.TransferredGroup
+	(*IdempotentSend)(nil),   // 11: korvel.device.store.IdempotentSend
+	nil,                      // 12: korvel.device.store.Account.EpochStartUnixMsEntry
+	nil,                      // 13: korvel.device.store.LastEpochs.MessageKeysEntry
+	nil,                      // 14: korvel.device.store.TransferredGroup.SeenRemovalsEntry
 }
 var file_internal_deviceengine_storepb_store_proto_depIdxs = []int32{
-	11, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
+	12, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
 	1,  // 1: korvel.device.store.Account.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
 	1,  // 2: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
-	6,  // 3: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
-	8,  // 4: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
-	12, // 5: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 3: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
+	7,  // 4: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
+	7,  // 5: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
+	9,  // 6: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
+	14, // 7: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_deviceengine_storepb_store_proto_init() }
@@ -1182,7 +1258,7 @@ func file_internal_deviceengine_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_deviceengine_storepb_store_proto_rawDesc), len(file_internal_deviceengine_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

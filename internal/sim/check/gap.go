@@ -26,10 +26,13 @@ type lockout struct {
 	user  uint32
 }
 
-// accessChange determines which messages after sequence a user can read. It is a join unless cause is set.
+// accessChange determines which messages after sequence a user can read. It is a join or an eviction unless
+// cause is set.
 type accessChange struct {
 	sequence uint64
 	cause    GapCause
+	// firstEpoch is the first to whose messages cause applies. A lockout takes no key of an earlier epoch.
+	firstEpoch uint64
 }
 
 // listAccessChanges returns the joins, removals and lockouts of user in g, in log order.
@@ -38,29 +41,30 @@ func (c *checker) listAccessChanges(g *group, user uint32) []accessChange {
 	if len(leaves) > 0 && leaves[0].Sequence == 1 {
 		changes, leaves = append(changes, accessChange{sequence: 1}), leaves[1:]
 	}
+	isEvicted := false
 	for _, sequence := range g.commitSequences {
 		record := g.getRecord(sequence)
 		for ; len(leaves) > 0 && leaves[0].Sequence == sequence; leaves = leaves[1:] {
 			change := accessChange{sequence: sequence}
-			if leaves[0].Cause == history.LeafChange_EVICTION {
-				continue // P7 covers evicted users.
-			} else if leaves[0].Removed {
+			// An evicted user reads from deposits, which no lockout affects.
+			isEvicted = leaves[0].Cause == history.LeafChange_EVICTION
+			if leaves[0].Removed && !isEvicted {
 				change.cause = GapNotMember
 			}
 			changes = append(changes, change)
 		}
 		l, isLockout := c.lockouts[record.Digest]
-		if isLockout && changes[len(changes)-1].cause == "" && (l.cause == GapMalformedCommit || l.user == user) {
-			changes = append(changes, accessChange{sequence: sequence, cause: l.cause})
+		if isLockout && !isEvicted && changes[len(changes)-1].cause == "" && (l.cause == GapMalformedCommit || l.user == user) {
+			changes = append(changes, accessChange{sequence: sequence, cause: l.cause, firstEpoch: record.Epoch + 1})
 		}
 	}
 	return changes
 }
 
-// findGapCause returns why a user with changes cannot read the message at sequence.
-func findGapCause(changes []accessChange, sequence uint64) GapCause {
+// findGapCause returns why a user with changes cannot read the message of epoch at sequence.
+func findGapCause(changes []accessChange, sequence, epoch uint64) GapCause {
 	for _, change := range slices.Backward(changes) {
-		if change.sequence <= sequence {
+		if change.sequence <= sequence && change.firstEpoch <= epoch {
 			return cmp.Or(change.cause, GapUnexplained)
 		}
 	}
@@ -92,7 +96,7 @@ func (c *checker) checkGaps(stream *history.Stream) {
 	for _, gap := range stream.Gaps {
 		var readable []uint64
 		for _, sequence := range g.listMessages(gap.First, gap.Last) {
-			cause := findGapCause(changes, sequence)
+			cause := findGapCause(changes, sequence, g.getRecord(sequence).Epoch)
 			if cause == GapUnexplained && c.resyncedCopies[stream.Device] && c.hasNewLeaf(g, user, gap.First-1, sequence) {
 				cause = GapCopiedStore
 			}

@@ -73,6 +73,9 @@ func TestGapNeedsACause(t *testing.T) {
 		"join malformed join late_message message":         {GapUnexplained: 2},
 		"malformed message join message":                   {GapNotMember: 1, GapUnexplained: 1},
 		"join hijack message join message":                 {GapHijackedLeaf: 1, GapUnexplained: 1},
+		"join malformed late_message message":              {GapMalformedCommit: 1, GapUnexplained: 1},
+		"join hijack message evict message join":           {GapHijackedLeaf: 1, GapUnexplained: 1},
+		"join evict malformed other_join message join":     {GapUnexplained: 1},
 		"join other_hijack message":                        {GapUnexplained: 1},
 		"join message" + strings.Repeat(" remove join", 7): {GapUnexplained: 1},
 	} {

@@ -1697,9 +1697,11 @@ type FetchRequest struct {
 	OnlyIfComplete bool `protobuf:"varint,4,opt,name=only_if_complete,json=onlyIfComplete,proto3" json:"only_if_complete,omitempty"`
 	// The node may answer a subscribed session with at least one record from its cache. The response's
 	// head_sequence may then lag, and its epoch is not set.
-	AllowCached   bool `protobuf:"varint,12,opt,name=allow_cached,json=allowCached,proto3" json:"allow_cached,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowCached bool `protobuf:"varint,12,opt,name=allow_cached,json=allowCached,proto3" json:"allow_cached,omitempty"`
+	// Return each commit without its body and proposals.
+	OmitCommitBodies bool `protobuf:"varint,20,opt,name=omit_commit_bodies,json=omitCommitBodies,proto3" json:"omit_commit_bodies,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FetchRequest) Reset() {
@@ -1763,6 +1765,13 @@ func (x *FetchRequest) GetOnlyIfComplete() bool {
 func (x *FetchRequest) GetAllowCached() bool {
 	if x != nil {
 		return x.AllowCached
+	}
+	return false
+}
+
+func (x *FetchRequest) GetOmitCommitBodies() bool {
+	if x != nil {
+		return x.OmitCommitBodies
 	}
 	return false
 }
@@ -2643,13 +2652,14 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x11GetEscrowResponse\x12!\n" +
 	"\fmessage_keys\x18\x01 \x01(\fR\vmessageKeys\x12\x1f\n" +
 	"\vwrapped_key\x18\x02 \x01(\fR\n" +
-	"wrappedKey\"\xc9\x01\n" +
+	"wrappedKey\"\xf7\x01\n" +
 	"\fFetchRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12(\n" +
 	"\x10use_replay_limit\x18\x03 \x01(\bR\x0euseReplayLimit\x12(\n" +
 	"\x10only_if_complete\x18\x04 \x01(\bR\x0eonlyIfComplete\x12!\n" +
-	"\fallow_cached\x18\f \x01(\bR\vallowCached\"\xbd\x01\n" +
+	"\fallow_cached\x18\f \x01(\bR\vallowCached\x12,\n" +
+	"\x12omit_commit_bodies\x18\x14 \x01(\bR\x10omitCommitBodies\"\xbd\x01\n" +
 	"\rFetchResponse\x12+\n" +
 	"\arecords\x18\x01 \x03(\v2\x11.korvel.v1.RecordR\arecords\x12#\n" +
 	"\rhead_sequence\x18\x02 \x01(\x04R\fheadSequence\x12\x14\n" +

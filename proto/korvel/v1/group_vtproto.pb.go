@@ -652,6 +652,7 @@ func (m *FetchRequest) CloneVT() *FetchRequest {
 	r.UseReplayLimit = m.UseReplayLimit
 	r.OnlyIfComplete = m.OnlyIfComplete
 	r.AllowCached = m.AllowCached
+	r.OmitCommitBodies = m.OmitCommitBodies
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2344,6 +2345,18 @@ func (m *FetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmitCommitBodies {
+		i--
+		if m.OmitCommitBodies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.AllowCached {
 		i--
 		if m.AllowCached {
@@ -3601,6 +3614,9 @@ func (m *FetchRequest) SizeVT() (n int) {
 	}
 	if m.AllowCached {
 		n += 2
+	}
+	if m.OmitCommitBodies {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7397,6 +7413,26 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowCached = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitCommitBodies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitCommitBodies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
