@@ -37,5 +37,9 @@ func attachAbridgement(commit *mls.Message, record *korvelv1.Record) *mls.Messag
 func (g *group) dequeueRecord(record *korvelv1.Record) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.queue = slices.DeleteFunc(slices.Clone(g.queue), func(queued *korvelv1.Record) bool { return queued == record })
+	if index := slices.Index(g.queue, record); index >= 0 {
+		g.queue = slices.Concat(g.queue[:index], g.queue[index+1:])
+		g.addQueuedBytes(-computeQueuedBytes(record))
+	}
+	g.view.fetchTarget = max(g.view.fetchTarget, record.Sequence)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -370,7 +369,7 @@ func (g *group) submit(ctx context.Context, prepared *submission) (attemptResult
 	reply := response.GetCommit()
 	if conflict := reply.GetConflict(); reply.GetSequence() == 0 {
 		d.consumeOperation(prepared.operation)
-		g.enqueue(conflict.GetHeadSequence(), conflict.GetRecords(), math.MaxInt)
+		g.enqueue(conflict.GetHeadSequence(), conflict.GetRecords()...)
 		return attemptResult{conflict: conflict, proposal: prepared.proposal}, nil
 	}
 	g.updateView(func(view *groupView) {
@@ -383,6 +382,6 @@ func (g *group) submit(ctx context.Context, prepared *submission) (attemptResult
 		Sequence: reply.Sequence, Kind: korvelv1.Record_COMMIT, Epoch: attempt.Epoch, User: d.User(), Body: attempt.Commit,
 		Proposals: prepared.heldProposals, UnixMs: d.clock.readTime().UnixMilli(),
 	}
-	g.enqueue(reply.Sequence, []*korvelv1.Record{record}, math.MaxInt)
+	g.enqueue(reply.Sequence, record)
 	return attemptResult{accepted: Position{reply.Sequence, attempt.Epoch}}, nil
 }

@@ -3,17 +3,14 @@ package deviceengine
 import (
 	"context"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 )
 
 const (
 	maxParallelCalls = 128
 	// maxSmallCalls replaces maxParallelCalls if the replies are about 1 KB, so that latency is the limit.
 	maxSmallCalls = 1024
-	slotTimeout   = 3 * time.Second
 )
 
 // signal wakes every goroutine that waits for a change. The zero value allocates nothing.
@@ -39,6 +36,19 @@ func (s *signal) broadcast() {
 		close(s.channel)
 		s.channel = nil
 	}
+}
+
+// waitUntil tests condition at once, and then after each broadcast.
+func (s *signal) waitUntil(ctx context.Context, condition func() bool) error {
+	if condition() {
+		return nil
+	}
+	for changed := s.getChannel(); !condition(); changed = s.getChannel() {
+		if err := waitForChannel(ctx, changed); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // newLatch returns a channel and an idempotent function that closes it and then calls handleClose.
@@ -105,33 +115,6 @@ func (m *contextMutex) unlock() {
 	defer m.mutex.Unlock()
 	close(m.released)
 	m.released = nil
-}
-
-// requestWindow bounds the total weight of concurrent requests.
-type requestWindow struct{ *semaphore.Weighted }
-
-func newRequestWindow(capacity int64) requestWindow {
-	return requestWindow{semaphore.NewWeighted(capacity)}
-}
-
-// acquire takes weight and then calls each of waits. release returns the weight and is idempotent. It
-// is also returned after slotTimeout, so that requests to an unavailable shard do not block the others.
-func (w requestWindow) acquire(ctx context.Context, weight int64, waits ...func() error) (release func(), err error) {
-	if w.Acquire(ctx, weight) != nil {
-		return nil, context.Cause(ctx)
-	}
-	for _, wait := range waits {
-		if err := wait(); err != nil {
-			w.Release(weight)
-			return nil, err
-		}
-	}
-	timer := time.AfterFunc(slotTimeout, func() { w.Release(weight) })
-	return func() {
-		if timer.Stop() {
-			w.Release(weight)
-		}
-	}, nil
 }
 
 func waitForChannel[T any](ctx context.Context, channel <-chan T) error {

@@ -17,11 +17,7 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-const (
-	maxRetryDelay = 5 * time.Second
-	// maxBackgroundBytes bounds the background replies in flight, behind which a refresh would wait.
-	maxBackgroundBytes = 2 << 20
-)
+const maxRetryDelay = 5 * time.Second
 
 // connection is one online period of a Device. All background goroutines belong to it.
 type connection struct {
@@ -36,7 +32,7 @@ type connection struct {
 	timeKnown        chan struct{}
 	markTimeKnown    func()
 	maintenanceTimer *time.Timer
-	backgroundWindow requestWindow
+	backgroundWindow *backgroundWindow
 	// minCallTime is the duration of the fastest call, which is about the round trip.
 	minCallTime atomic.Int64
 
@@ -86,7 +82,7 @@ func (d *Device) Connect() {
 	if d.connection.Load() != nil || d.Err() != nil {
 		return
 	}
-	c := &connection{backgroundWindow: newRequestWindow(maxBackgroundBytes)}
+	c := &connection{backgroundWindow: newBackgroundWindow()}
 	reportResumption := func() { d.refresher.reportResumption(c) }
 	c.headsKnown, c.markHeadsKnown = newLatch(reportResumption)
 	c.accountKnown, c.markAccountKnown = newLatch(reportResumption)
@@ -153,7 +149,7 @@ func (d *Device) handleGroupUpdate(update *korvelv1.GroupUpdate) {
 		return
 	}
 	if g := d.findGroup(GroupID(update.GroupId)); g != nil {
-		g.enqueue(update.HeadSequence, update.Records, maxPushedRecords)
+		g.enqueuePush(update)
 		g.acceptInvitation(update.CommitInvitation)
 		if g.shareCommits(update.Records) {
 			// The devices that the commit adds need its tree now, not after the backlog of handshakes.
@@ -187,6 +183,9 @@ func (d *Device) call(ctx context.Context, request *korvelv1.Request) (*korvelv1
 	}
 	if err == nil {
 		c.minCallTime.Store(min(c.minCallTime.Load(), int64(time.Since(start))))
+		if byteCount, isBackground := ctx.Value(taskBytesKey{}).(*atomic.Int64); isBackground {
+			byteCount.Add(int64(request.SizeVT() + response.SizeVT()))
+		}
 		return response, nil
 	}
 	err = translateError(err)
@@ -262,21 +261,4 @@ func (d *Device) waitUntilResumed(ctx context.Context) error {
 		return errors.Join(err, c.session.GetWaitReason(), context.Cause(c.ctx))
 	}
 	return context.Cause(c.ctx)
-}
-
-// runDeferred calls work once it does not compete with a refresh for the link, with bounded
-// concurrency and a bounded write queue.
-func (d *Device) runDeferred(ctx context.Context, expectedBytes int64, work func(context.Context) error) error {
-	c, err := d.getConnection()
-	if err != nil {
-		return err
-	}
-	release, err := c.backgroundWindow.acquire(ctx, expectedBytes, func() error {
-		return errors.Join(waitForChannel(ctx, c.accountKnown), d.refresher.waitUntilIdle(ctx), d.writer.WaitForCapacity(ctx))
-	})
-	if err != nil {
-		return err
-	}
-	defer release()
-	return work(ctx)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -64,7 +63,7 @@ func (g *group) submitDelegation(ctx context.Context, prepared *submission) (att
 		return attemptResult{}, err
 	}
 	sequence, conflict := response.GetCommit().GetSequence(), response.GetCommit().GetConflict()
-	g.enqueue(max(sequence, conflict.GetHeadSequence()), conflict.GetRecords(), math.MaxInt)
+	g.enqueue(max(sequence, conflict.GetHeadSequence()), conflict.GetRecords()...)
 	if sequence == 0 && conflict.GetEpoch() <= epoch && !conflict.GetSubmitProposal() {
 		return attemptResult{conflict: conflict}, errNoCommitter
 	} else if sequence == 0 {

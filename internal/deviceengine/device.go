@@ -53,9 +53,13 @@ type Device struct {
 	connection                   atomic.Pointer[connection]
 	maintenanceTask, keyringTask task
 
-	// catchUpCount is positive while fetches are suspended. catchUpMutex serialises requestMissedRecords.
-	catchUpCount atomic.Int32
-	catchUpMutex contextMutex
+	downloadTask task
+	// downloadMutex serialises downloadBatch.
+	downloadMutex contextMutex
+	// queuedBytes is the size of all groups' queues.
+	queuedBytes atomic.Int64
+	// capacityChanged is broadcast when the queues gain capacity, and when the inbox gains or loses it.
+	capacityChanged signal
 
 	groupsMutex sync.RWMutex
 	groups      map[GroupID]*group

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/device/store"
@@ -108,12 +109,27 @@ func (d *Device) observe(observation Observation) {
 	}
 }
 
+// Above maxInboxBytes of events in memory, background work decrypts no further record.
+const maxInboxBytes = 4 << 20
+
 // inbox queues the events that Receive has not returned. With a store, their content is only there.
 type inbox struct {
 	changed   signal
 	mutex     sync.Mutex
 	entries   []inboxEntry
 	lastIndex uint64
+	// byteCount is the size of the events in memory.
+	byteCount atomic.Int64
+}
+
+func (i *inbox) hasCapacity() bool { return i.byteCount.Load() <= maxInboxBytes }
+
+// countInboxEvent adds the size of event to the inbox's for a sign of 1, and subtracts it for -1.
+func (d *Device) countInboxEvent(event *Event, sign int64) {
+	change := sign * int64(len(event.Plaintext)+recordOverheadBytes)
+	if total := d.inbox.byteCount.Add(change); total > maxInboxBytes != (total-change > maxInboxBytes) {
+		d.capacityChanged.broadcast()
+	}
 }
 
 type inboxEntry struct {
@@ -161,6 +177,7 @@ func (d *Device) publish(changes []store.Change, events []Event) {
 		entry := inboxEntry{index: d.inbox.lastIndex, batch: batch}
 		if d.writer == nil {
 			entry.event = &events[offset]
+			d.countInboxEvent(entry.event, 1)
 		}
 		d.inbox.entries = append(d.inbox.entries, entry)
 		d.inbox.changed.broadcast()
@@ -180,6 +197,9 @@ func (d *Device) Receive(ctx context.Context) (Event, error) {
 		if isFound {
 			event, err := d.readEvent(entry)
 			if d.inbox.finishRead(entry, err == nil) {
+				if entry.event != nil {
+					d.countInboxEvent(entry.event, -1)
+				}
 				return event, err
 			}
 			continue

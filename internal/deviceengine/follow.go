@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -14,8 +13,7 @@ const (
 	// backgroundFetchBytes keeps the replies in flight small, since a refresh may start at any time.
 	backgroundFetchBytes = 32 << 10
 	foregroundFetchBytes = 1 << 20
-	// These estimates weigh background requests against maxBackgroundBytes.
-	estimatedRecordBytes, estimatedJoinBytes = 2 << 10, 32 << 10
+	estimatedRecordBytes = 2 << 10
 	// maxTransactionRecords bounds the time for which a transaction holds a CPU slot.
 	maxTransactionRecords = 32
 )
@@ -25,18 +23,14 @@ func (g *group) followLog(ctx context.Context) (err error) {
 	for fetchBytes := uint32(backgroundFetchBytes); err == nil; {
 		switch view := g.getView(); {
 		case len(g.getApplicableRecords()) > 0:
-			err = g.applyQueue(ctx)
-		case view.needsRecords() && g.mayFetch():
-			expectedBytes := min(int64(fetchBytes), int64(min(view.head-view.sequence, math.MaxUint32))*estimatedRecordBytes)
-			err = g.device.runDeferred(ctx, expectedBytes, func(ctx context.Context) error {
-				if !g.getView().needsRecords() || !g.mayFetch() || len(g.getApplicableRecords()) > 0 {
-					return nil
-				}
-				return g.obtainRecords(ctx, fetchBytes)
-			})
+			if err = g.device.waitForOutputCapacity(ctx); err == nil {
+				err = g.applyQueue(withPriority(ctx, priorityMessages))
+			}
+		case view.needsFetch() && !g.isRefreshing.Load():
+			err = g.fetchInBackground(ctx, fetchBytes)
 			fetchBytes = min(2*fetchBytes, foregroundFetchBytes/4)
 		case view.needsJoin():
-			err = g.device.runDeferred(ctx, estimatedJoinBytes, g.join)
+			err = g.device.runDeferred(ctx, g.join)
 		case view.needsRemoval():
 			if err = g.readLateMessages(ctx, view.getLatestRemoval()); err == nil {
 				err = g.update((*transaction).applyIndexedRemoval)
@@ -47,6 +41,29 @@ func (g *group) followLog(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+func (g *group) fetchInBackground(ctx context.Context, maxBytes uint32) error {
+	d := g.device
+	// Only followLog applies the records that arrive meanwhile, which may be those that fill the queues.
+	canAdvance := func() bool { return d.hasQueueCapacity() || len(g.getApplicableRecords()) > 0 }
+	if err := d.capacityChanged.waitUntil(ctx, canAdvance); err != nil {
+		return err
+	}
+	return d.runDeferred(ctx, func(ctx context.Context) error {
+		if !g.getView().needsFetch() || g.isRefreshing.Load() || len(g.getApplicableRecords()) > 0 || !d.hasQueueCapacity() {
+			return nil
+		}
+		return g.obtainRecords(ctx, maxBytes)
+	})
+}
+
+// waitForOutputCapacity waits until the store and the application have taken enough of the earlier results.
+func (d *Device) waitForOutputCapacity(ctx context.Context) error {
+	if err := d.capacityChanged.waitUntil(ctx, d.inbox.hasCapacity); err != nil {
+		return err
+	}
+	return d.writer.WaitForCapacity(ctx)
 }
 
 func (t *transaction) applyIndexedRemoval() error {
@@ -86,12 +103,13 @@ func (g *group) submitQueue() bool {
 
 func (g *group) applySubmittedQueue(c *connection, levelBit uint32) {
 	var err error
-	if c.addWork() {
+	hasCapacity := g.device.inbox.hasCapacity() && g.device.writer.HasCapacity()
+	if hasCapacity && c.addWork() {
 		err = g.updateActive(func(t *transaction) error { return t.applyQueuedRecords(0) })
 		c.goroutines.Done()
 	}
 	g.submittedLevels.And(^levelBit)
-	if err != nil {
+	if err != nil || !hasCapacity {
 		g.device.scheduleTask(&g.followTask, g.followLog)
 	} else {
 		g.schedule()
@@ -190,7 +208,7 @@ func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) e
 		g.updateView(func(view *groupView) { view.reportedRemoval = max(view.reportedRemoval, fetched.HeadSequence) })
 	}
 	g.shareCommits(records)
-	g.enqueue(fetched.GetHeadSequence(), records, math.MaxInt)
+	g.enqueue(fetched.GetHeadSequence(), records...)
 	if len(records) == 0 && !isRefused && lastMissing < view.head {
 		// Only the index shows that a restore has ended the membership, and view may precede that.
 		if err := g.device.account.sync(ctx); err != nil {

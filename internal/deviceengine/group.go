@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,9 +43,6 @@ func (id *GroupID) UnmarshalText(text []byte) (err error) {
 	*id, err = ParseGroupID(string(text))
 	return err
 }
-
-// maxPushedRecords bounds a group's queue of pushed records. The rest is fetched.
-const maxPushedRecords = 256
 
 // groupStatus values are stored.
 type groupStatus uint8
@@ -89,6 +85,8 @@ type groupView struct {
 	membership *korvelv1.Membership
 	// head is the highest sequence known to exist.
 	head uint64
+	// fetchTarget is the sequence up to which background work fetches, because the node does not push.
+	fetchTarget uint64
 	// reportedJoin is the sequence of the latest join that the group has reported.
 	reportedJoin uint64
 	// reportedRemoval is the sequence at which, according to the group, the membership ended.
@@ -157,6 +155,8 @@ func (v groupView) awaitsRepair() bool {
 func (v groupView) needsRecords() bool {
 	return v.status == statusActive && v.head > v.sequence
 }
+
+func (v groupView) needsFetch() bool { return v.needsRecords() && v.sequence < v.fetchTarget }
 
 // isStale implements I2 for the newest leaf that any source has reported.
 func (v groupView) isStale(revocationCount uint64) bool {
@@ -231,6 +231,8 @@ type group struct {
 	timerTime int64
 	// lossCount counts the recent losses of the state, for the backoff between resyncs.
 	lossCount uint8
+	// queuedBytes is the share of queue in Device.queuedBytes.
+	queuedBytes int32
 }
 
 func (g *group) getView() groupView {
@@ -245,66 +247,21 @@ func (g *group) updateView(update func(*groupView)) {
 	update(&g.view)
 }
 
-// enqueue raises the head and merges records into the queue, unless that holds limit records.
-// Duplicates and any order are allowed.
-func (g *group) enqueue(head uint64, records []*korvelv1.Record, limit int) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	for _, record := range records {
-		head = max(head, record.Sequence)
-	}
-	g.view.head = max(g.view.head, head)
-	if len(records) == 0 || len(g.queue) >= limit {
-		return
-	}
-	isAscending := true
-	for _, record := range records {
-		isAscending = isAscending && (len(g.queue) == 0 || g.queue[len(g.queue)-1].Sequence < record.Sequence)
-		g.queue = append(g.queue, record)
-	}
-	if !isAscending {
-		queue := slices.Clone(g.queue)
-		slices.SortFunc(queue, func(a, b *korvelv1.Record) int { return cmp.Compare(a.Sequence, b.Sequence) })
-		g.queue = slices.CompactFunc(queue, func(a, b *korvelv1.Record) bool { return a.Sequence == b.Sequence })
-	}
-	g.trimQueue()
-}
-
-func (g *group) trimQueue() {
-	for len(g.queue) > 0 && g.queue[0].Sequence <= g.view.sequence {
-		g.queue = g.queue[1:]
-	}
-	if len(g.queue) == 0 || g.view.status != statusActive {
-		g.queue = nil
-	}
-}
-
-// getApplicableRecords returns the queued records that continue the log without a hole.
-func (g *group) getApplicableRecords() []*korvelv1.Record {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	count := 0
-	for count < len(g.queue) && g.queue[count].Sequence == g.view.sequence+1+uint64(count) {
-		count++
-	}
-	if count == 0 {
-		return selectNextRestore(g.queue, g.view.sequence)
-	}
-	return g.queue[:count]
-}
-
-// getQueuedSequence returns the sequence that the cursor reaches without a fetch.
-func (g *group) getQueuedSequence() uint64 {
-	if records := g.getApplicableRecords(); len(records) > 0 {
-		return records[len(records)-1].Sequence
-	}
-	return g.getView().sequence
-}
-
 // schedule starts the background work that the view calls for. It does not block.
 func (g *group) schedule() {
 	d, view := g.device, g.getView()
-	if view.needsRecords() && !g.submitQueue() && g.mayFetch() || view.needsJoin() || view.needsRemoval() {
+	needsFollowing := view.needsJoin() || view.needsRemoval()
+	if view.needsRecords() && !g.submitQueue() && !g.isRefreshing.Load() {
+		if view.needsFetch() || len(g.getApplicableRecords()) > 0 {
+			needsFollowing = true
+			if view.needsFetch() && !d.hasQueueCapacity() {
+				d.capacityChanged.broadcast()
+			}
+		} else if g.getView().needsRecords() {
+			d.scheduleDownloads()
+		}
+	}
+	if needsFollowing {
 		d.scheduleTask(&g.followTask, g.followLog)
 	}
 	if d.config.Hooks.DisableRefresh {

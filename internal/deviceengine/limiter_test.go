@@ -71,7 +71,7 @@ func TestCommitBeforeMissingRecordsHasThePriorityOfMessages(t *testing.T) {
 		g := &group{device: &Device{config: Config{Shared: &Shared{limiter: limiter}}}}
 		g.device.connection.Store(&connection{ctx: t.Context()})
 		g.view.status = statusActive
-		g.enqueue(head, []*korvelv1.Record{{Sequence: 1, Kind: korvelv1.Record_COMMIT}}, maxPushedRecords)
+		g.enqueue(head, &korvelv1.Record{Sequence: 1, Kind: korvelv1.Record_COMMIT})
 		if !g.submitQueue() || len(limiter.jobs[expected]) != 1 {
 			t.Errorf("with head %d, no job was queued at priority %d", head, expected)
 		}

@@ -32,7 +32,7 @@ func (g *group) runMaintenance(ctx context.Context) error {
 	if err := g.device.waitUntilResumed(ctx); err != nil || isObsolete(g.getView()) {
 		return err
 	}
-	return g.device.runDeferred(ctx, estimatedJoinBytes, func(ctx context.Context) (err error) {
+	return g.device.runDeferred(ctx, func(ctx context.Context) (err error) {
 		if !isObsolete(g.getView()) {
 			_, err = g.commit(ctx, commitPlan{isObsolete: isObsolete})
 		}

@@ -11,12 +11,13 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
+const yieldPollInterval = 3 * time.Second
+
 // refresher feeds the device's refresh.Scheduler and carries out its actions.
 type refresher struct {
 	device *Device
 	// idle is broadcast when deferred work need no longer yield.
-	idle        signal
-	catchUpTask task
+	idle signal
 
 	// mutex guards the remaining fields. It follows account.mutex and precedes group.mutex.
 	mutex     sync.Mutex
@@ -56,7 +57,8 @@ func (r *refresher) handleEventLocked(event refresh.Event) {
 				handleStart(action.ID)
 			}
 			r.startAttempt(action)
-			d.scheduleTask(&r.catchUpTask, d.catchUpAfterRefresh)
+			// Commits that others make for this user are only announced during a revocation.
+			d.scheduleDownloads()
 		case refresh.SetTimer:
 			if r.timer != nil {
 				r.timer.Stop()
@@ -157,7 +159,7 @@ func (r *refresher) waitUntilIdle(ctx context.Context) error {
 		}
 		select {
 		case <-idle:
-		case <-time.After(min(remaining, slotTimeout)): // The end of a large attempt advances the deadline.
+		case <-time.After(min(remaining, yieldPollInterval)): // The end of a large attempt advances the deadline.
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

@@ -3,7 +3,6 @@ package deviceengine
 import (
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"korvel.example/korvel/device/transport"
@@ -183,7 +182,7 @@ func (a *refreshAttempt) fetchBacklog(ctx context.Context, afterSequence uint64)
 	}
 	response, err := a.group.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 	if err == nil {
-		a.group.enqueue(response.GetFetch().GetHeadSequence(), response.GetFetch().GetRecords(), math.MaxInt)
+		a.group.enqueue(response.GetFetch().GetHeadSequence(), response.GetFetch().GetRecords()...)
 	}
 	return err
 }

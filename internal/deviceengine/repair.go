@@ -107,10 +107,10 @@ func (g *group) repairGroup(ctx context.Context) error {
 
 func (g *group) attemptRepair(ctx context.Context, view groupView) error {
 	if view.needsJoin() {
-		return g.device.runDeferred(ctx, estimatedJoinBytes, g.join)
+		return g.device.runDeferred(ctx, g.join)
 	}
 	var lease *korvelv1.LeaseRepairResponse
-	err := g.device.runDeferred(ctx, estimatedRecordBytes, func(ctx context.Context) (err error) {
+	err := g.device.runDeferred(ctx, func(ctx context.Context) (err error) {
 		lease, err = g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{AfterSequence: max(view.sequence-1, view.unusableJoin)})
 		return err
 	})

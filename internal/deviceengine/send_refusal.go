@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/mls"
@@ -26,7 +25,7 @@ func (g *group) callSend(ctx context.Context, request *korvelv1.SendRequest, epo
 		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Send{Send: request}})
 		refusal, _ := errors.AsType[*korvelv1.Error](err)
 		if missed := refusal.GetMissed(); missed != nil {
-			g.enqueue(missed.HeadSequence, missed.Records, math.MaxInt)
+			g.enqueue(missed.HeadSequence, missed.Records...)
 		}
 		if refusal.GetCode() != korvelv1.Error_ESCROW_REQUIRED {
 			return response, err
@@ -83,7 +82,7 @@ func (g *group) awaitUnseal(ctx context.Context, epoch uint64) error {
 		case reply.GetMissed() == nil:
 			return fmt.Errorf("%w: no AwaitUnsealResponse", errInvalidResponse)
 		}
-		g.enqueue(reply.Missed.HeadSequence, reply.Missed.Records, math.MaxInt)
+		g.enqueue(reply.Missed.HeadSequence, reply.Missed.Records...)
 		if reply.CommitRequired {
 			_, err = g.commit(ctx, commitPlan{isObsolete: func(view groupView) bool { return view.epoch > reply.Missed.Epoch }})
 		}

@@ -2,7 +2,6 @@ package deviceengine
 
 import (
 	"context"
-	"math"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -57,7 +56,7 @@ func (g *group) takeSharedCommits(commits *sharedCommits) bool {
 		}
 		records = append(records, record)
 	}
-	g.enqueue(0, records, math.MaxInt)
+	g.enqueue(0, records...)
 	return len(records) > 0
 }
 

@@ -13,10 +13,6 @@ import (
 
 const (
 	subscribeBatchSize = 1024
-	// maxMissedRecordBytes bounds the records that one subscription request brings.
-	maxMissedRecordBytes = maxBackgroundBytes
-	// maxMissedRecords bounds the records that one request asks for. A group that lacks more fetches them.
-	maxMissedRecords = maxPushedRecords
 	// headsTimeout bounds how long a refresh waits to learn the groups' heads after connecting.
 	headsTimeout = 500 * time.Millisecond
 )
@@ -24,7 +20,6 @@ const (
 // resumeGroups starts the pushes of a new session, and has the node push what the device missed.
 // See journal/device-cursor.md.
 func (d *Device) resumeGroups(c *connection) {
-	defer d.suspendFetches()()
 	timer := time.AfterFunc(headsTimeout, c.markHeadsKnown)
 	defer timer.Stop()
 	d.scheduleGroups()
@@ -35,24 +30,7 @@ func (d *Device) resumeGroups(c *connection) {
 	})
 	d.subscribe(c.ctx, unconfirmed)
 	c.markHeadsKnown()
-	d.downloadMissedRecords(c.ctx)
-}
-
-// downloadMissedRecords has the records pushed that any group lacks. After a failure the groups fetch them.
-func (d *Device) downloadMissedRecords(ctx context.Context) {
-	groups := d.listIncompleteGroups()
-	requestBatch := func(ctx context.Context) error { return d.requestMissedRecords(ctx, &groups) }
-	for len(groups) > 0 && d.runDeferred(ctx, maxMissedRecordBytes/2, requestBatch) == nil {
-	}
-}
-
-// catchUpAfterRefresh downloads the commits that others make for this user, which are only announced
-// during a revocation. Each group would otherwise hold a goroutine until then, and send a fetch.
-func (d *Device) catchUpAfterRefresh(ctx context.Context) error {
-	defer d.suspendFetches()()
-	err := d.refresher.waitUntilIdle(ctx)
-	d.downloadMissedRecords(ctx)
-	return err
+	d.scheduleDownloads()
 }
 
 // prefetchHeads lets a refresh start one round trip earlier on a connection that is not yet open: the
@@ -65,34 +43,6 @@ func (d *Device) prefetchHeads() {
 			}
 		})
 	}
-}
-
-// suspendFetches stops the groups' background fetches until resume is called. Each would cost a leader a
-// read, for records that the node is about to push.
-func (d *Device) suspendFetches() (resume func()) {
-	d.catchUpCount.Add(1)
-	return func() {
-		if d.catchUpCount.Add(-1) == 0 {
-			for _, g := range d.listIncompleteGroups() {
-				g.schedule()
-			}
-		}
-	}
-}
-
-// mayFetch reports whether background work fetches the records that g lacks.
-func (g *group) mayFetch() bool { return !g.isRefreshing.Load() && g.device.catchUpCount.Load() == 0 }
-
-// getReceivedSequence returns the sequence up to which g needs nothing from the service.
-func (g *group) getReceivedSequence() uint64 {
-	if view := g.getView(); view.status != statusActive {
-		return view.head
-	}
-	return g.getQueuedSequence()
-}
-
-func (d *Device) listIncompleteGroups() []*group {
-	return slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().needsRecords() })
 }
 
 func (d *Device) callSubscribe(ctx context.Context, request *korvelv1.SubscribeRequest) (*korvelv1.SubscribeResponse, error) {
@@ -122,7 +72,7 @@ func (d *Device) compareHeads(ctx context.Context, isLinearizable bool) (confirm
 	for index, g := range groups {
 		_, isChanged := slices.BinarySearch(response.ChangedBuckets, summary.FindBucket(g.id))
 		if head, isListed := heads[string(g.id[:])]; !isChanged || isListed && head >= sequences[index] {
-			g.enqueue(head, nil, 0)
+			g.enqueue(head)
 			d.refresher.reportGroup(g, g.getView())
 			confirmed = append(confirmed, g)
 		} else {
@@ -151,35 +101,9 @@ func (d *Device) sendCursors(ctx context.Context, groups []*group) error {
 	})
 }
 
-// requestMissedRecords removes the first of groups, and has the node push the records that they lack.
-func (d *Device) requestMissedRecords(ctx context.Context, groups *[]*group) error {
-	if err := d.catchUpMutex.lock(ctx); err != nil {
-		return err
-	}
-	defer d.catchUpMutex.unlock()
-	request := &korvelv1.SubscribeRequest{MaxRecordBytes: maxMissedRecordBytes}
-	for recordCount := uint64(0); len(*groups) > 0 && recordCount < maxMissedRecords; *groups = (*groups)[1:] {
-		g := (*groups)[0]
-		if commits := d.config.Shared.commits.Load(); commits != nil && g.takeSharedCommits(commits) {
-			g.schedule()
-		}
-		sequence := g.getReceivedSequence()
-		if missedCount := g.getView().head - sequence; missedCount > 0 && missedCount <= maxMissedRecords {
-			request.Groups = append(request.Groups, &korvelv1.GroupCursor{GroupId: g.id[:], Sequence: sequence})
-			recordCount += missedCount
-		}
-	}
-	if len(request.Groups) == 0 {
-		return nil
-	}
-	_, err := d.callSubscribe(ctx, request)
-	return err
-}
-
 // confirmHeads returns the active groups whose heads it has read linearizably. It has most of the records
 // up to those heads pushed.
 func (d *Device) confirmHeads(ctx context.Context) (isConfirmed map[*group]bool, err error) {
-	defer d.suspendFetches()()
 	confirmed, unconfirmed, err := d.compareHeads(ctx, true)
 	if slices.ContainsFunc(unconfirmed, func(g *group) bool { return g.getView().status == statusActive }) {
 		if err = d.sendCursors(ctx, unconfirmed); err == nil {
@@ -194,10 +118,12 @@ func (d *Device) confirmHeads(ctx context.Context) (isConfirmed map[*group]bool,
 			}
 		})
 	}
-	for groups := d.listIncompleteGroups(); len(groups) > 0 && err == nil; {
-		if err = d.writer.WaitForCapacity(ctx); err == nil {
-			err = d.requestMissedRecords(ctx, &groups)
-		}
+	if err != nil {
+		return nil, err
 	}
-	return isConfirmed, err
+	// A full inbox stops the queues, and the caller may be its only reader.
+	mayContinue := func() bool { return d.hasQueueCapacity() || !d.inbox.hasCapacity() }
+	return isConfirmed, d.downloadMissedRecords(ctx, func(ctx context.Context) error {
+		return d.capacityChanged.waitUntil(ctx, mayContinue)
+	})
 }

@@ -182,18 +182,22 @@ func (w *Writer) Close() error {
 	return err
 }
 
-// WaitForCapacity flushes if more than maxQueuedBytes are queued.
-func (w *Writer) WaitForCapacity(ctx context.Context) error {
+// HasCapacity reports whether at most maxQueuedBytes are queued.
+func (w *Writer) HasCapacity() bool {
 	if w == nil {
-		return nil
+		return true
 	}
 	w.mutex.Lock()
-	isFull := w.open != nil && w.open.byteCount > maxQueuedBytes
-	w.mutex.Unlock()
-	if isFull {
-		return w.Flush(ctx)
+	defer w.mutex.Unlock()
+	return w.open == nil || w.open.byteCount <= maxQueuedBytes
+}
+
+// WaitForCapacity flushes unless HasCapacity is true.
+func (w *Writer) WaitForCapacity(ctx context.Context) error {
+	if w.HasCapacity() {
+		return nil
 	}
-	return nil
+	return w.Flush(ctx)
 }
 
 // Find returns the newest value of key, written or not, or nil if key is absent.
