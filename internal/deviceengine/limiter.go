@@ -51,6 +51,8 @@ type cpuLimiter struct {
 	slotCount, busySlotCount int
 	jobs                     [priorityCount][]func()
 	turnCount                uint
+	// callTimes holds the time at which each job of priorityNormal was queued.
+	callTimes []time.Time
 }
 
 func newCPULimiter(slotCount int) *cpuLimiter {
@@ -92,6 +94,9 @@ func (l *cpuLimiter) submit(level priority, job func()) {
 	l.mutex.Lock()
 	if l.busySlotCount >= l.slotCount {
 		l.jobs[level] = append(l.jobs[level], job)
+		if level == priorityNormal {
+			l.callTimes = append(l.callTimes, time.Now())
+		}
 		l.mutex.Unlock()
 		return
 	}
@@ -140,6 +145,9 @@ func (l *cpuLimiter) takeJobs() []func() {
 				count = min(1+len(queue)/backlogPerExtraJob, maxJobsPerTurn)
 			}
 			l.jobs[level] = queue[count:]
+			if level == priorityNormal {
+				l.callTimes = l.callTimes[count:]
+			}
 			return queue[:count]
 		}
 	}

@@ -42,13 +42,27 @@ func (h *Histogram) CountSamples() (total uint64) {
 	return total
 }
 
+// CountAbove returns the number of samples whose bucket extends beyond limit.
+func (h *Histogram) CountAbove(limit time.Duration) (total uint64) {
+	for bucket, count := range h.GetCounts() {
+		if h.computeUpperBound(bucket) > limit {
+			total += count
+		}
+	}
+	return total
+}
+
+func (h *Histogram) computeUpperBound(bucket int32) time.Duration {
+	upperBound := int64(bucket&(1<<precisionBits-1)+1)<<(bucket>>precisionBits) - 1
+	return time.Duration(min(upperBound, h.MaxMicroseconds)) * time.Microsecond
+}
+
 // ComputeQuantile returns an upper bound of the quantile at fraction, or 0 without samples.
 func (h *Histogram) ComputeQuantile(fraction float64) time.Duration {
 	remaining := int64(math.Ceil(fraction * float64(h.CountSamples())))
 	for _, bucket := range slices.Sorted(maps.Keys(h.GetCounts())) {
 		if remaining -= int64(h.Counts[bucket]); remaining <= 0 {
-			upperBound := int64(bucket&(1<<precisionBits-1)+1)<<(bucket>>precisionBits) - 1
-			return time.Duration(min(upperBound, h.MaxMicroseconds)) * time.Microsecond
+			return h.computeUpperBound(bucket)
 		}
 	}
 	return 0

@@ -78,7 +78,7 @@ func (r *Report) addTotals(summaries []*history.Summary) {
 	}
 	r.LoadGenerator = LoadGenerator{
 		WorkerCount: len(summaries), CPUCores: counters[CounterWorkerCores], Sharing: sharingDescription,
-		SkippedCount: int(counters[CounterSkipped]), IsSaturated: counters[CounterSkipped] > 0,
+		SkippedCount: int(counters[CounterSkipped]), SaturatedWorkers: []SaturatedWorker{},
 	}
 }
 
@@ -87,8 +87,14 @@ func (r *Report) addSaturation(summaries []*history.Summary) {
 	for _, summary := range summaries {
 		scheduleLag.Merge(summary.ScheduleLag)
 		generator.MachineCPUFraction = max(generator.MachineCPUFraction, summary.MachineCpuFraction)
-		if summary.ScheduleLag.ComputeQuantile(0.99) > maxScheduleLag || summary.MachineCpuFraction > maxMachineCPUFraction {
+		isLate := summary.ScheduleLag.ComputeQuantile(0.99) > maxScheduleLag || summary.Counters[CounterSkipped] > 0
+		if isLate || summary.MachineCpuFraction > maxMachineCPUFraction {
 			generator.IsSaturated = true
+			generator.SaturatedWorkers = append(generator.SaturatedWorkers, SaturatedWorker{
+				Index: int(summary.Worker), OperationCount: summary.ScheduleLag.CountSamples(),
+				LateOperationCount: summary.ScheduleLag.CountAbove(maxScheduleLag),
+				MachineCPUFraction: summary.MachineCpuFraction,
+			})
 		}
 	}
 	generator.ScheduleLagMs = computeQuantiles(scheduleLag)

@@ -137,8 +137,17 @@ type LoadGenerator struct {
 	// SkippedCount is the number of operations that a worker was too far behind to start.
 	SkippedCount int `json:"skipped_operations"`
 	// IsSaturated means that the latencies measure the simulator or its machine, not only the service.
-	IsSaturated bool   `json:"saturated"`
-	Sharing     string `json:"sharing"`
+	IsSaturated      bool              `json:"saturated"`
+	SaturatedWorkers []SaturatedWorker `json:"saturated_workers"`
+	Sharing          string            `json:"sharing"`
+}
+
+// SaturatedWorker shows how much of a run one saturated worker affects.
+type SaturatedWorker struct {
+	Index              int     `json:"index"`
+	OperationCount     uint64  `json:"operations"`
+	LateOperationCount uint64  `json:"late_operations"`
+	MachineCPUFraction float64 `json:"machine_cpu_fraction"`
 }
 
 // Fault is one injected fault. Its times run from the start of the measured phase.

@@ -7,6 +7,8 @@ import (
 	"slices"
 )
 
+const maxListedWorkers = 10
+
 // WriteSummary writes the main figures and the violations of r as text.
 func (r *Report) WriteSummary(output io.Writer) {
 	p, t, g := r.Population, r.Traffic, r.LoadGenerator
@@ -24,6 +26,10 @@ func (r *Report) WriteSummary(output io.Writer) {
 		r.Server.CPUCores, r.Server.PeakRSSBytes/1e6, r.Server.DiskBytes/1e6, r.Server.SentBytesPerSecond/1e6)
 	fmt.Fprintf(output, "load generator: %.2f cores, machine %.0f%% busy, start lag p99 %.1f ms, %d skipped, saturated: %t\n",
 		g.CPUCores, 100*g.MachineCPUFraction, g.ScheduleLagMs.P99, g.SkippedCount, g.IsSaturated)
+	for _, worker := range g.SaturatedWorkers[:min(len(g.SaturatedWorkers), maxListedWorkers)] {
+		fmt.Fprintf(output, "worker %d, one of %d saturated: %d of %d operations late, machine %.0f%% busy\n", worker.Index,
+			len(g.SaturatedWorkers), worker.LateOperationCount, worker.OperationCount, 100*worker.MachineCPUFraction)
+	}
 	blocks := map[int][]Revocation{}
 	for _, revocation := range r.Revocations {
 		blocks[revocation.Block] = append(blocks[revocation.Block], revocation)

@@ -30,17 +30,21 @@ func (p *taskPool) tryStart(task func(context.Context)) bool {
 	case p.handoff <- task:
 		return true
 	default:
-		return p.goroutines.TryGo(func() error {
-			p.runTasks(task)
+		// The contexts that tasks derive lock this one. New goroutines would contend for the pool's.
+		ctx, cancel := context.WithCancel(p.ctx)
+		isStarted := p.goroutines.TryGo(func() error {
+			defer cancel()
+			p.runTasks(ctx, task)
 			return nil
 		})
+		if !isStarted {
+			cancel()
+		}
+		return isStarted
 	}
 }
 
-func (p *taskPool) runTasks(task func(context.Context)) {
-	// The contexts that tasks derive then lock this one, not the pool's.
-	ctx, cancel := context.WithCancel(p.ctx)
-	defer cancel()
+func (p *taskPool) runTasks(ctx context.Context, task func(context.Context)) {
 	for timeout := time.NewTimer(poolIdleTimeout); task != nil; {
 		task(ctx)
 		timeout.Reset(poolIdleTimeout)

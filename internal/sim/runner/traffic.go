@@ -41,7 +41,7 @@ func (w *worker) runTraffic(ctx context.Context, organization *plan.Organization
 		if !sleepUntil(ctx, scheduled) {
 			break
 		}
-		if lag := time.Since(scheduled); lag > maxStartLag {
+		if lag := time.Since(scheduled) + w.shared.GetCallDelay(); lag > maxStartLag {
 			w.skipOperation(operation, lag)
 			continue
 		}
