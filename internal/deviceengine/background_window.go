@@ -110,6 +110,14 @@ func (w *backgroundWindow) endTask(resetCount int, byteCount float64) {
 // taskBytesKey is the context key of the *atomic.Int64 to which Device.call adds the bytes of a background task.
 type taskBytesKey struct{}
 
+// limitFetchBytes returns maxBytes, or less in a background task.
+func limitFetchBytes(ctx context.Context, maxBytes uint32) uint32 {
+	if ctx.Value(taskBytesKey{}) != nil {
+		return min(maxBytes, backgroundFetchBytes)
+	}
+	return maxBytes
+}
+
 // runDeferred calls work within the background window, once waitForBackgroundTurn allows it.
 func (d *Device) runDeferred(ctx context.Context, work func(context.Context) error) error {
 	c, err := d.getConnection()

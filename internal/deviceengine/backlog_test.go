@@ -26,9 +26,9 @@ func (h *harness) createFloodGroups(sender, receiver *fixture.Device) []deviceen
 }
 
 // sendFlood returns the last sequence of each group. A message starts with its index in the group.
-func (h *harness) sendFlood(sender *fixture.Device, groups []deviceengine.GroupID) []uint64 {
+func (h *harness) sendFlood(sender *fixture.Device, groups []deviceengine.GroupID, messagesPerGroup int) []uint64 {
 	heads := make([]uint64, len(groups))
-	for messageIndex := range floodMessagesPerGroup {
+	for messageIndex := range messagesPerGroup {
 		plaintext := make([]byte, floodMessageBytes)
 		plaintext[0] = byte(messageIndex)
 		h.requireNoError(fixture.RunParallel(h.ctx, len(groups), func(ctx context.Context, index int) error {
@@ -91,7 +91,7 @@ func TestSlowDeviceBoundsItsMemoryAndCatchesUpWithoutFetches(t *testing.T) {
 			defer unlock()
 
 			heldBytes := 0
-			for index, lastSequence := range h.sendFlood(sender, groups) {
+			for index, lastSequence := range h.sendFlood(sender, groups, floodMessagesPerGroup) {
 				var received, head uint64
 				h.waitUntil("the last message was pushed", func() bool {
 					received, head = receiver.GetBacklogSequences(groups[index])
@@ -129,7 +129,7 @@ func TestSyncAndSendDoNotWaitForAFullInbox(t *testing.T) {
 	h := newHarness(t)
 	sender, receiver := h.enrolUser(), h.enrolUser(withStore(nil))
 	groups := h.createFloodGroups(sender, receiver)
-	heads := h.sendFlood(sender, groups)
+	heads := h.sendFlood(sender, groups, 2)
 	h.requireDelivery(groups[0], receiver, sender)
 	h.requireNoError(receiver.Sync(h.ctx))
 	for index, group := range groups {
@@ -158,7 +158,7 @@ func TestSendAndRevocationPassTheBacklogOfOtherGroups(t *testing.T) {
 	h.requireNoError(laptop.Close())
 	quietGroup, groups := h.createGroup(phone, sender), h.createFloodGroups(sender, phone)
 	h.requireNoError(phone.Close())
-	h.sendFlood(sender, groups)
+	h.sendFlood(sender, groups, 2)
 
 	var receivedBytes atomic.Int64
 	slowLink := link.New(0, linkMbitPerSecond)

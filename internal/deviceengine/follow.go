@@ -11,7 +11,7 @@ import (
 
 const (
 	// backgroundFetchBytes keeps the replies in flight small, since a refresh may start at any time.
-	backgroundFetchBytes = 32 << 10
+	backgroundFetchBytes = 64 << 10
 	foregroundFetchBytes = 1 << 20
 	estimatedRecordBytes = 2 << 10
 	// maxTransactionRecords bounds the time for which a transaction holds a CPU slot.
@@ -20,15 +20,14 @@ const (
 
 // followLog is the background work that joins the group and applies its log.
 func (g *group) followLog(ctx context.Context) (err error) {
-	for fetchBytes := uint32(backgroundFetchBytes); err == nil; {
+	for err == nil {
 		switch view := g.getView(); {
 		case len(g.getApplicableRecords()) > 0:
 			if err = g.device.waitForOutputCapacity(ctx); err == nil {
 				err = g.applyQueue(withPriority(ctx, priorityMessages))
 			}
 		case view.needsFetch() && !g.isRefreshing.Load():
-			err = g.fetchInBackground(ctx, fetchBytes)
-			fetchBytes = min(2*fetchBytes, foregroundFetchBytes/4)
+			err = g.fetchInBackground(ctx)
 		case view.needsJoin():
 			err = g.device.runDeferred(ctx, g.join)
 		case view.needsRemoval():
@@ -43,7 +42,7 @@ func (g *group) followLog(ctx context.Context) (err error) {
 	return err
 }
 
-func (g *group) fetchInBackground(ctx context.Context, maxBytes uint32) error {
+func (g *group) fetchInBackground(ctx context.Context) error {
 	d := g.device
 	// Only followLog applies the records that arrive meanwhile, which may be those that fill the queues.
 	canAdvance := func() bool { return d.hasQueueCapacity() || len(g.getApplicableRecords()) > 0 }
@@ -54,7 +53,7 @@ func (g *group) fetchInBackground(ctx context.Context, maxBytes uint32) error {
 		if !g.getView().needsFetch() || g.isRefreshing.Load() || len(g.getApplicableRecords()) > 0 || !d.hasQueueCapacity() {
 			return nil
 		}
-		return g.obtainRecords(ctx, maxBytes)
+		return g.obtainRecords(ctx)
 	})
 }
 
@@ -158,7 +157,7 @@ func (g *group) fetchRecords(ctx context.Context, maxBytes uint32) error {
 
 // fetchKnownRecords is fetchRecords for a caller that needs no current head, so the gateway may answer.
 // Concurrent callers share one response. It may return without a request, so the caller checks the view again.
-func (g *group) fetchKnownRecords(ctx context.Context, maxBytes uint32) error {
+func (g *group) fetchKnownRecords(ctx context.Context) error {
 	if !g.isRefreshing.Load() { // A refresh waits for no other work.
 		if err := g.fetchMutex.lock(ctx); err != nil {
 			return err
@@ -168,12 +167,12 @@ func (g *group) fetchKnownRecords(ctx context.Context, maxBytes uint32) error {
 	if len(g.getApplicableRecords()) > 0 || !g.getView().needsRecords() {
 		return nil
 	}
-	return g.sendFetch(ctx, &korvelv1.FetchRequest{MaxBytes: maxBytes, AllowCached: true})
+	return g.sendFetch(ctx, &korvelv1.FetchRequest{MaxBytes: foregroundFetchBytes, AllowCached: true})
 }
 
 func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) error {
 	view := g.getView()
-	request.AfterSequence = view.sequence
+	request.AfterSequence, request.MaxBytes = view.sequence, limitFetchBytes(ctx, request.MaxBytes)
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 	isRefused := errors.Is(err, ErrNotMember)
 	if err != nil && !isRefused {
@@ -228,7 +227,7 @@ func (g *group) catchUp(ctx context.Context) (err error) {
 		if len(g.getApplicableRecords()) > 0 {
 			err = g.applyQueue(ctx)
 		} else if g.getView().sequence == view.sequence {
-			err = g.fetchKnownRecords(ctx, foregroundFetchBytes)
+			err = g.fetchKnownRecords(ctx)
 		}
 	}
 	return err

@@ -61,10 +61,10 @@ func (g *group) takeSharedCommits(commits *sharedCommits) bool {
 }
 
 // obtainRecords is fetchKnownRecords, unless another device has the next records or is fetching them.
-func (g *group) obtainRecords(ctx context.Context, maxBytes uint32) error {
+func (g *group) obtainRecords(ctx context.Context) error {
 	commits := g.device.config.Shared.commits.Load()
 	if commits == nil {
-		return g.fetchKnownRecords(ctx, maxBytes)
+		return g.fetchKnownRecords(ctx)
 	}
 	key, done := recordKey{g.id, g.getView().sequence + 1}, make(chan struct{})
 	if other, isInFlight := commits.fetches.LoadOrStore(key, done); !isInFlight {
@@ -76,5 +76,5 @@ func (g *group) obtainRecords(ctx context.Context, maxBytes uint32) error {
 	if g.takeSharedCommits(commits) || !g.getView().needsRecords() {
 		return nil
 	}
-	return g.fetchKnownRecords(ctx, maxBytes)
+	return g.fetchKnownRecords(ctx)
 }
