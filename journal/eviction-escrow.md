@@ -26,8 +26,11 @@ before the next message. The first sender of an epoch pays two more round trips.
 
 | Evicted users | Refusal | Deposit | Sender's CPU | With `-tags purego` | Service's CPU, uncached |
 |---|---|---|---|---|---|
-| 1 | 272 B | 1.1 KB | 0.15 ms | 1.3 ms | 0.13 ms |
-| 400 | 109 KB | 212 KB | 52-55 ms | 504 ms | 62-66 ms |
+| 1 | 301 B | 1.1 KB | 0.11-0.15 ms | 1.3 ms | 0.11-0.15 ms |
+| 400 | 120 KB | 212 KB | 42-55 ms | 504 ms | 51-72 ms |
+
+`TestMeasureSendsAmongEvictedUsers` with `-evicted-count 400`, on a local cluster and 32 shared cores: in five epochs the first `Send` took 13-17 ms
+and the second 1.1-2.4 ms. All 400 users then read every message.
 
 The service's share was a surprise. It comes from converting keys and hashing the padding to the curve, and every refused sender paid it, so a node now caches the
 lists. Padding to the limit of 32 devices would make all of this four times larger. The service drops the padding before it stores a deposit.

@@ -44,12 +44,8 @@ In each run, all gaps cover four messages that stolen devices sent through the r
    that they used one generation, since a stolen device that has no leaf index for the derivation epoch sends a random ID, which the service cannot verify.
    The same race with an honest sibling's message would lose that message.
 
-| Option for the first cause | Cost |
-|---|---|
-| Widen the checker's `no_deposit` | Rejected: it hides the loss |
-| Refuse every message until the epoch has a deposit | Blocks other clients until an SDK sends. Not built |
-| Ask a connected member for the deposit before accepting the message | A round trip, and a member must be online. Not built |
-| Keep consumed keys until the deposit exists | Weakens forward secrecy. Not built |
+Tests confirmed both causes. `eviction-escrow.md` and `duplicate-messages.md` have the fixes. The checker had excused the first kind where
+only stolen devices sent in the epoch, and no longer does.
 
 ## The failed calls
 In the first run 897 were leaf updates in hot groups, each of which needed an epoch of its own (`reservations.md`). After that fix 29 were. Sends in

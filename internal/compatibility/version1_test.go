@@ -28,6 +28,7 @@ import (
 	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/restore"
 	"korvel.example/korvel/internal/signin"
+	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
@@ -278,4 +279,21 @@ func verifyVersion1Data(t *testing.T, a *archive) {
 		a.requireNoError(err)
 	}
 	a.verifyDelivery(yaw, kofi, tablet, ama, esi)
+}
+
+func TestUpgradedDeviceReplacesItsShortLivedLastResortKeyPackage(t *testing.T) {
+	a := startArchive(t, "testdata/version1.zip", 0)
+	yaw := a.openDevice("yaw-desktop")
+	for minExpiry := uint64(time.Now().AddDate(0, 0, 300).Unix()); ; time.Sleep(10 * time.Millisecond) {
+		claimed, err := yaw.ClaimKeyPackage(a.ctx, yaw.User())
+		if errors.Is(err, device.ErrNoKeyPackage) { // The archive's packages expire 83 days after its creation.
+			continue
+		}
+		a.requireNoError(err)
+		parsed, err := mls.ParseKeyPackage(claimed.Data)
+		a.requireNoError(err)
+		if claimed.LastResort && parsed.Leaf.Lifetime.NotAfter > minExpiry {
+			return
+		}
+	}
 }

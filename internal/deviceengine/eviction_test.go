@@ -1,10 +1,12 @@
 package deviceengine_test
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
@@ -78,4 +80,44 @@ func TestDeviceLinkedDuringAnEvictionReadsTheLaterMessages(t *testing.T) {
 	replacement := h.linkDevice(phone, delayRejoin)
 	h.requireSuccess(colleague.Send(h.ctx, group, []byte("text")))
 	h.requireTexts(replacement, group, "text")
+}
+
+var evictedCount = flag.Int("evicted-count", 0, "number of evicted users in TestMeasureSendsAmongEvictedUsers")
+
+func TestMeasureSendsAmongEvictedUsers(t *testing.T) {
+	if *evictedCount == 0 {
+		t.Skip("this measurement needs -evicted-count")
+	}
+	h := newHarness(t)
+	sender := h.enrolUser()
+	var laptops, phones []*fixture.Device
+	for index := range *evictedCount {
+		laptops = append(laptops, h.enrolUser())
+		phones = append(phones, h.linkDevice(laptops[index]))
+	}
+	group := h.createGroup(sender, phones...)
+	for index, laptop := range laptops {
+		phones[index].Disconnect()
+		h.requireSuccess(laptop.Revoke(h.ctx, laptop.ID()))
+	}
+	h.waitUntil("all users are evicted", func() bool {
+		h.requireSuccess(sender.Send(h.ctx, group, nil))
+		members, err := sender.ListMembers(group)
+		return err == nil && len(members) == 1
+	})
+	var expected []string
+	for range 5 {
+		h.requireSuccess(sender.UpdateLeaf(h.ctx, group))
+		for _, text := range []string{"first", "second"} {
+			start := time.Now()
+			h.requireSuccess(sender.Send(h.ctx, group, []byte(text)))
+			t.Logf("the %s message of an epoch took %v", text, time.Since(start))
+			expected = append(expected, text)
+		}
+	}
+	for _, phone := range phones {
+		phone.Connect()
+		h.requireTexts(phone, group, expected...)
+		phone.Disconnect()
+	}
 }
