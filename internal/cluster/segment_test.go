@@ -210,3 +210,27 @@ func TestBackupHoldsSegments(t *testing.T) {
 		t.Errorf("verifying a damaged segment returned %v, expected ErrDamaged", err)
 	}
 }
+
+// The state at a start does not list a segment that a later entry of the log adds.
+func TestRestoredSegmentsSurvivePowerLoss(t *testing.T) {
+	c := startClusterWithSegments(t, 3)
+	c.waitUntilHealthy()
+	c.cutPower(firstNodes...)
+	restored := vfs.NewCrashableMem()
+	_, err := vfs.Clone(c.machines[1].disk, restored, "/data", "/data")
+	requireNoError(t, err)
+	const path = "/data/segments/account-0/0000000009-00000000.segment"
+	requireNoError(t, restored.MkdirAll(restored.PathDir(path), 0o700))
+	file, err := restored.Create(path, vfs.WriteCategoryUnspecified)
+	requireNoError(t, err)
+	_, err = file.Write([]byte("records"))
+	requireNoError(t, err, file.Close())
+	c.machines[1].disk = restored
+	for _, id := range firstNodes {
+		c.startNode(id)
+	}
+	c.waitUntilHealthy()
+	if info, err := c.copyDisk(1).Stat(path); err != nil || info.Size() == 0 {
+		t.Errorf("the segment is empty or absent after a power loss; error %v", err)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/durable"
 	"korvel.example/korvel/internal/shard/wal"
 )
 
@@ -31,6 +32,10 @@ type scrubState struct {
 func (h *Host) runScrubber() {
 	timeout := time.AfterFunc(initialScrubTicks*h.config.TickInterval, func() { h.scrub.isInitialPassDone.Store(true) })
 	defer timeout.Stop()
+	// syncExistingEntries skips segments, so that a start is quick.
+	if err := durable.SyncRecursively(h.config.DataFS, h.config.getPath(segmentDirectoryName)); err != nil {
+		h.config.Logger.Warn("a segment could not be synced", "error", err)
+	}
 	for isActive := true; isActive; isActive = shard.SleepContext(h.ctx, scrubPauseTicks*h.config.TickInterval) {
 		if damage := h.scrubFiles(); damage != nil {
 			h.stopWhenDispensable(damage)

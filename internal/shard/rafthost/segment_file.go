@@ -97,9 +97,6 @@ func (r *replica) verifySegment(segment shard.Segment) error {
 	config := &r.host.config
 	path := config.getSegmentPath(r.id, segment)
 	err := durable.VerifyFile(config.DataFS, path, durable.GetSegmentDigest(segment))
-	if err == nil && !r.host.scrub.isInitialPassDone.Load() {
-		err = durable.SyncRecursively(config.DataFS, path) // syncExistingEntries skips segments, so that a start is quick
-	}
 	if isDamage(err) {
 		r.segments.reportDamage(segment)
 		return nil
