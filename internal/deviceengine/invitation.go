@@ -42,8 +42,8 @@ func (g *group) commitInvited(ctx context.Context, invitation *korvelv1.CommitIn
 		d.config.Hooks.delayInvitedRequest(ctx, 0)
 	}
 	generation, err := a.takeGeneration(ctx, virtualclient.OperationLeafNode)
-	if err == nil && g.getView().epoch < invitation.Epoch {
-		err = g.catchUp(ctx)
+	if err == nil {
+		err = g.catchUpForInvitation(ctx, invitation.Epoch)
 	}
 	if err != nil {
 		return err
@@ -63,6 +63,17 @@ func (g *group) commitInvited(ctx context.Context, invitation *korvelv1.CommitIn
 	d.config.Hooks.delayInvitedRequest(ctx, invitation.SizeVT()+prepared.request.SizeVT())
 	_, err = g.submit(ctx, prepared)
 	return err
+}
+
+// catchUpForInvitation applies the log up to epoch. An invitation can overtake the push of a commit.
+func (g *group) catchUpForInvitation(ctx context.Context, epoch uint64) error {
+	if g.getView().epoch >= epoch {
+		return nil
+	} else if err := g.catchUp(ctx); err != nil || g.getView().epoch >= epoch {
+		return err
+	}
+	g.device.config.Hooks.delayInvitedRequest(ctx, 0)
+	return g.sync(ctx)
 }
 
 func (a *account) hasReservedGeneration(operationType virtualclient.OperationType) bool {

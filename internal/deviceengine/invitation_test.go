@@ -1,0 +1,34 @@
+package deviceengine_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"korvel.example/korvel/internal/deviceengine"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+func TestInvitedMemberFetchesACommitThatTheInvitationOvertook(t *testing.T) {
+	h := newHarness(t)
+	colleagueProxy := h.startProxy()
+	var hasCommitted atomic.Bool
+	laptop := h.enrolUser()
+	colleague := h.enrolUser(colleagueProxy.configureDevice, func(config *deviceengine.Config) {
+		config.Observe = func(observation deviceengine.Observation) {
+			if observation.Kind == deviceengine.ObservedCommitAttempt {
+				hasCommitted.Store(true)
+			}
+		}
+	})
+	group := h.createGroup(laptop, colleague)
+	colleagueProxy.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		frame.GroupUpdates = slices.DeleteFunc(frame.GroupUpdates, func(update *korvelv1.GroupUpdate) bool {
+			return update.CommitInvitation == nil
+		})
+	})
+	h.requireSuccess(laptop.UpdateLeaf(h.ctx, group))
+	phone := h.linkDevice(laptop, func(config *deviceengine.Config) { config.Hooks.DelegateRefreshes = true })
+	h.requireSuccess(phone.Revoke(h.ctx, laptop.ID()))
+	h.waitUntil("the invited member has sent a commit", hasCommitted.Load)
+}
