@@ -60,8 +60,9 @@ func OpenSQLite(path string, key []byte) (*SQLite, error) {
 		return nil, fmt.Errorf("store: open %s: %w", path, err)
 	}
 	// On Apple systems fsync leaves data in the drive's cache, and fullfsync flushes it. Others ignore it.
-	s.database, err = openDatabase(path,
-		"busy_timeout(10000)", "journal_mode(WAL)", "synchronous(FULL)", "fullfsync(ON)", "secure_delete(ON)")
+	// Each write empties the page caches of the other connections, so more than 256 KiB only costs memory.
+	s.database, err = openDatabase(path, "busy_timeout(10000)", "journal_mode(WAL)", "synchronous(FULL)",
+		"fullfsync(ON)", "secure_delete(ON)", "cache_size(-256)")
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("store: open %s: %w", path, err), s.lock.Close())
 	}
