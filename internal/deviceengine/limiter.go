@@ -59,12 +59,6 @@ func newCPULimiter(slotCount int) *cpuLimiter {
 	return &cpuLimiter{handoff: make(chan func()), slotCount: slotCount}
 }
 
-func (l *cpuLimiter) getSlotCount() int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.slotCount
-}
-
 // run calls work in a slot, at the priority of ctx. The caller must hold no state mutex, and work
 // must not wait for the network. work runs on the slot's goroutine, so callers keep small stacks.
 // If ctx ends while work is queued, run returns at once and work is never called.

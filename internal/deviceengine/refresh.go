@@ -113,7 +113,6 @@ func (r *refresher) reportGroup(g *group, view groupView) {
 func (r *refresher) reportAccount(event refresh.AccountChanged, changedGroups []*group) {
 	d, a := r.device, r.device.account
 	event.RevocationCount, event.AwaitsCredential = a.stored.RevocationCount, !a.hasCurrentCredential()
-	event.CoreCount = d.config.Shared.limiter.getSlotCount()
 	for _, status := range a.revocations {
 		if !status.Done {
 			event.RevokedTags = append(event.RevokedTags, korvelv1.ComputeDeviceTag(status.DeviceKey))

@@ -3,7 +3,6 @@ package deviceengine
 import (
 	"context"
 	"errors"
-	"time"
 
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/backoff"
@@ -114,22 +113,18 @@ func (a *refreshAttempt) run(ctx context.Context) (result attemptResult, err err
 }
 
 func (a *refreshAttempt) submitHandshake(ctx context.Context, generation generation) (attemptResult, error) {
-	g, event := a.group, refresh.RequestPrepared{ID: a.ID}
+	g := a.group
 	var prepared *submission
-	err := g.device.config.Shared.limiter.run(ctx, func() error {
-		start := time.Now()
-		defer func() { event.CPUTime = time.Since(start) }()
-		return g.updateActive(func(t *transaction) (err error) {
-			prepared, err = a.prepareHandshake(t, generation)
-			return err
-		})
+	err := g.compute(ctx, func(t *transaction) (err error) {
+		prepared, err = a.prepareHandshake(t, generation)
+		return err
 	})
 	if err != nil {
 		return attemptResult{}, err
 	}
-	event.IsDelegated, event.ByteCount = prepared.request.GetProposeUpdate().GetDelegate(), prepared.request.SizeVT()
-	g.device.refresher.handleEvent(event)
-	if event.IsDelegated {
+	isDelegated := prepared.request.GetProposeUpdate().GetDelegate()
+	g.device.refresher.handleEvent(refresh.RequestPrepared{ID: a.ID, IsDelegated: isDelegated})
+	if isDelegated {
 		return g.submitDelegation(ctx, prepared)
 	}
 	return g.submit(ctx, prepared)

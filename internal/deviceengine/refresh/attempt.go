@@ -1,8 +1,6 @@
 package refresh
 
 import (
-	"cmp"
-	"math"
 	"time"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -21,25 +19,15 @@ type refresh struct {
 	holdsSlot   [windowCount]bool
 	// hadConflict means that the user may hold a reservation, for which other members wait.
 	hadConflict bool
-	// usesIdleTime marks a refresh that started because the device had nothing else to do.
-	usesIdleTime bool
 	// needsOwnCommit rules out a further delegation.
 	needsOwnCommit bool
 	failureCount   int
 	// outcome and conflict are those of the previous attempt.
 	outcome  Outcome
 	conflict *korvelv1.Conflict
-	attempt
-}
-
-// attempt is the state of the running attempt.
-type attempt struct {
-	startTime, sendTime time.Time
-	// queuedBytes is the size of a prepared request that is not sent.
-	queuedBytes int
+	// startTime and isDelegated describe the running attempt.
+	startTime   time.Time
 	isDelegated bool
-	// ciphertextBound is the most that the attempt's commit can have, or zero if it plans none.
-	ciphertextBound int
 }
 
 func (l *leaf) getTransferEndTime() time.Time {
@@ -48,39 +36,22 @@ func (l *leaf) getTransferEndTime() time.Time {
 }
 
 func (s *Scheduler) startAttempt(l *leaf) {
-	planned := s.planAttempt(l)
-	s.actions = append(s.actions, planned)
-	s.running[l.ID], l.attempt = l, attempt{startTime: s.now}
-	if planned.Method == MethodCommit {
-		l.ciphertextBound = min(int(l.MemberCount), cmp.Or(planned.MaxCiphertexts, math.MaxInt))
-	}
+	s.actions = append(s.actions, s.planAttempt(l))
+	s.running[l.ID], l.startTime, l.isDelegated = l, s.now, false
 	s.transferEndTime = getLater(s.transferEndTime, l.getTransferEndTime())
 	s.requestTimer(s.now.Add(slotTimeout))
 }
 
 func (e RequestPrepared) applyTo(s *Scheduler) {
 	if l := s.running[e.ID]; l != nil {
-		s.dequeueRequest(l)
-		l.queuedBytes, l.isDelegated, l.sendTime = e.ByteCount, e.IsDelegated, time.Time{}
-		s.costs.recordPrepared(e, l.ciphertextBound, s.now)
-		if !e.IsDelegated && l.holdsSlot[windowDelegation] {
-			s.releaseSlots(l, windowDelegation)
-			s.acquireSlot(l, windowUpload)
-		}
+		l.isDelegated, s.pace.isMeasuring = e.IsDelegated, true
 	}
 }
 
 func (e RequestSent) applyTo(s *Scheduler) {
-	if l := s.running[e.ID]; l != nil {
-		s.dequeueRequest(l)
+	if l := s.running[e.ID]; l != nil && l.holdsSlot[windowUnsent] {
 		s.releaseSlots(l, windowUnsent)
-	}
-}
-
-func (s *Scheduler) dequeueRequest(l *leaf) {
-	if l.queuedBytes > 0 {
-		s.costs.recordSent(l.queuedBytes, s.now)
-		l.queuedBytes, l.sendTime = 0, s.now
+		s.pace.recordProgress()
 	}
 }
 
@@ -90,12 +61,9 @@ func (e AttemptEnded) applyTo(s *Scheduler) {
 	if l == nil {
 		return
 	}
-	s.dequeueRequest(l)
 	isRefreshed := !l.isStale(l.targetCount)
 	if l.isDelegated && (isRefreshed || e.Outcome == OutcomeNoCommitter) {
-		s.costs.recordDelegation(&l.Group, isRefreshed, s.now.Sub(l.sendTime))
-	} else if isRefreshed && !l.sendTime.IsZero() {
-		s.costs.recordCommitTime(s.now.Sub(l.sendTime))
+		s.pace.recordDelegation(&l.Group, isRefreshed)
 	}
 	if l.targetCount = max(l.targetCount, s.ownCount); !l.isStale(l.targetCount) {
 		s.finishRefresh(l)

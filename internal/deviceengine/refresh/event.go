@@ -69,8 +69,6 @@ type AccountChanged struct {
 	UrgentGroups []GroupID
 	// ContendedMemberCount, unless it is zero, is the size from which groups probably have other stale leaves.
 	ContendedMemberCount uint32
-	// CoreCount is the number of requests that the device can compute at once.
-	CoreCount int
 }
 
 // GroupChanged reports the present state of a group.
@@ -92,8 +90,6 @@ type Disconnected struct{}
 type RequestPrepared struct {
 	ID          GroupID
 	IsDelegated bool
-	ByteCount   int
-	CPUTime     time.Duration
 }
 
 // RequestSent reports that a request of an attempt has left the send queue.

@@ -21,7 +21,7 @@ func (s *Scheduler) planAttempt(l *leaf) StartAttempt {
 	}
 	maxCiphertexts := 0
 	if l.allowsDelegation() {
-		maxCiphertexts = s.costs.computeMaxCiphertexts(&l.Group, attempt.IsUrgent || l.usesIdleTime)
+		maxCiphertexts = s.pace.computeMaxCiphertexts(&l.Group, s.roundTrip, attempt.IsUrgent)
 	}
 	switch {
 	case l.failureCount >= maxCommitFailures || l.State == StateLost || l.outcome == OutcomeLargeBacklog:
@@ -54,8 +54,11 @@ func (l *leaf) allowsDelegation() bool {
 
 // isDownloadSlower reports whether a delegation is faster than obtaining the current state of l.
 func (s *Scheduler) isDownloadSlower(l *leaf, maxCiphertexts int) bool {
+	if l.ReceivedSequence >= l.HeadSequence || l.MemberCount <= minDelegatedCiphertexts+1 {
+		return false
+	}
 	isBusy := maxCiphertexts < min(int(l.MemberCount), minReplayCiphertexts)
-	return l.ReceivedSequence < l.HeadSequence && (isBusy || l.HeadSequence-l.ReceivedSequence > s.getMaxRecords(l))
+	return isBusy || l.HeadSequence-l.ReceivedSequence > s.getMaxRecords(l)
 }
 
 func (s *Scheduler) getMaxRecords(l *leaf) uint64 {

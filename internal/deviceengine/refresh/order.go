@@ -36,8 +36,8 @@ func (s *Scheduler) buildQueue() {
 			trusted = append(trusted, l)
 		}
 	}
-	s.queue, s.postponed, s.isQueueOutdated = nil, nil, false
-	s.costs.recordGroups(s.leaves)
+	s.queue, s.isQueueOutdated = nil, false
+	s.pace.groupCount = max(s.pace.groupCount, len(s.leaves))
 	s.enqueueLeaves(trusted)
 	s.enqueueLeaves(suspect)
 }
@@ -50,7 +50,7 @@ func (s *Scheduler) enqueueLeaves(leaves []*leaf) {
 	for _, l := range leaves {
 		if l.isStale(s.ownCount) {
 			l.targetCount, s.queue = s.ownCount, append(s.queue, l)
-		} else if l.isStale(s.share.RevocationCount) && s.costs.groupCount > maxUnsharedGroups {
+		} else if l.isStale(s.share.RevocationCount) && s.pace.groupCount > maxUnsharedGroups {
 			l.targetCount, shared = s.share.RevocationCount, append(shared, l)
 		}
 	}

@@ -37,7 +37,7 @@ func (d *fakeDevice) runRandomStep(random *rand.Rand) {
 		d.handleEvent(GroupChanged{*group})
 	case !isRunning:
 	case choice < 90:
-		d.handleEvent(RequestPrepared{group.ID, random.IntN(2) == 0, 1 + random.IntN(5000), time.Millisecond})
+		d.handleEvent(RequestPrepared{group.ID, random.IntN(2) == 0})
 	case choice < 140:
 		d.handleEvent(RequestSent{group.ID})
 	case choice < 160:
@@ -72,7 +72,7 @@ func TestEveryLeafIsRefreshedAfterAnyInterleaving(t *testing.T) {
 				t.Fatalf("seed %d: group %+v is below revocation count %d", seed, group, d.revocationCount)
 			}
 		}
-		if s := &d.scheduler; s.windows != (windows{}) || s.leaves != nil || s.costs.queuedCount != 0 || s.isBusy() {
+		if s := &d.scheduler; s.windows != (windows{}) || s.leaves != nil || s.isBusy() {
 			t.Fatalf("seed %d: the idle scheduler holds state: %+v", seed, s)
 		}
 	}

@@ -35,6 +35,7 @@ type Scheduler struct {
 	revocationCount, ownCount uint64
 	share                     Share
 	revokedTags               []uint32
+	roundTrip                 time.Duration
 	isResumed                 bool
 	awaitsCredential          bool
 	reportCount               int
@@ -45,12 +46,10 @@ type Scheduler struct {
 	leaves          map[GroupID]*leaf
 	queue           []*leaf
 	isQueueOutdated bool
-	// postponed holds the leaves that have left queue and wait for windowDelegation.
-	postponed []*leaf
 	// running holds the leaves that have an attempt, stale or not.
 	running map[GroupID]*leaf
 	windows windows
-	costs   costModel
+	pace    pace
 
 	// progressTime is when a refresh by any sibling last completed a step.
 	progressTime time.Time
@@ -65,6 +64,9 @@ type Scheduler struct {
 
 // HandleEvent applies event, which happened at now, and returns what the caller must do.
 func (s *Scheduler) HandleEvent(event Event, now time.Time) []Action {
+	if s.windows[windowUnsent] > 0 {
+		s.pace.recordBusyTime(now.Sub(s.now))
+	}
 	s.now = now
 	if !s.isBusy() && s.ownCount >= s.revocationCount {
 		s.progressTime = now
@@ -75,7 +77,7 @@ func (s *Scheduler) HandleEvent(event Event, now time.Time) []Action {
 		s.startQueuedLeaves()
 	}
 	if len(s.leaves)+len(s.running) == 0 {
-		s.leaves, s.running, s.queue, s.postponed, s.isQueueOutdated = nil, nil, nil, nil, false
+		s.leaves, s.running, s.queue, s.isQueueOutdated = nil, nil, nil, false
 	}
 	actions := s.actions
 	s.actions = nil
@@ -93,7 +95,7 @@ func (s *Scheduler) GetYieldDeadline() time.Time {
 
 // CountRemainingAttempts returns about how many generations the running and queued refreshes need.
 func (s *Scheduler) CountRemainingAttempts() int {
-	return len(s.running) + len(s.queue) + len(s.postponed)
+	return len(s.running) + len(s.queue)
 }
 
 // IsResponsible reports whether this device refreshes every group for the latest revocation.
@@ -150,7 +152,9 @@ func (s *Scheduler) updateLeaf(group Group) {
 	}
 	if l != nil && group.LeafCount > l.LeafCount {
 		s.progressTime = s.now
-		s.costs.recordRefresh(s.running[group.ID] != nil)
+		if s.running[group.ID] == nil {
+			s.pace.recordProgress()
+		}
 	} else if l != nil && group.LeafCount < l.LeafCount { // A restore has undone a refresh.
 		s.isQueueOutdated = true
 	}
@@ -173,10 +177,7 @@ func (s *Scheduler) updateLeaf(group Group) {
 func (e AccountChanged) applyTo(s *Scheduler) {
 	if e.RevocationCount > s.revocationCount {
 		s.revocationCount, s.progressTime, s.contendedMemberCount = e.RevocationCount, s.now, 0
-		s.costs.groupCount, s.costs.classes = 0, [sizeClassCount]sizeClass{}
-		if len(s.running) == 0 {
-			s.costs = costModel{roundTrip: s.costs.roundTrip}
-		}
+		s.pace = pace{}
 	}
 	s.contendedMemberCount = cmp.Or(e.ContendedMemberCount, s.contendedMemberCount)
 	s.raiseOwnCount(e.OwnCount)
@@ -186,7 +187,7 @@ func (e AccountChanged) applyTo(s *Scheduler) {
 	if !slices.Equal(e.RevokedTags, s.revokedTags) {
 		s.revokedTags, s.isQueueOutdated = e.RevokedTags, true
 	}
-	s.awaitsCredential, s.costs.coreCount = e.AwaitsCredential, e.CoreCount
+	s.awaitsCredential = e.AwaitsCredential
 	for _, group := range e.Groups {
 		s.updateLeaf(group)
 	}
@@ -212,12 +213,12 @@ func (ReportStarted) applyTo(s *Scheduler) { s.reportCount++ }
 
 func (ReportEnded) applyTo(s *Scheduler) { s.reportCount-- }
 
-func (e Resumed) applyTo(s *Scheduler) { s.isResumed, s.costs.roundTrip = true, e.RoundTrip }
+func (e Resumed) applyTo(s *Scheduler) { s.isResumed, s.roundTrip = true, e.RoundTrip }
 
 func (Disconnected) applyTo(s *Scheduler) {
 	clear(s.running)
 	s.isResumed, s.isQueueOutdated, s.windows, s.transferEndTime = false, true, windows{}, time.Time{}
-	s.costs = costModel{coreCount: s.costs.coreCount}
+	s.pace = pace{}
 }
 
 func (TimerFired) applyTo(s *Scheduler) {

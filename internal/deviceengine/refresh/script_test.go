@@ -54,7 +54,7 @@ func (d *fakeDevice) addGroup(group Group) {
 }
 
 func (d *fakeDevice) reportAccount(event AccountChanged) {
-	event.RevocationCount, event.RevokedTags, event.CoreCount = d.revocationCount, []uint32{revokedTag}, 4
+	event.RevocationCount, event.RevokedTags = d.revocationCount, []uint32{revokedTag}
 	event.Groups = d.groups
 	d.handleEvent(event)
 }
@@ -203,9 +203,8 @@ func (d *fakeDevice) runGroupCommand(c command, index int) {
 	case "report-sender":
 		d.reportAccount(AccountChanged{UrgentGroups: []GroupID{group.ID}})
 	case "send":
-		byteCount, cpuTime := getArgument(c, "bytes", 1000), getArgument(c, "cpu", 200*time.Microsecond)
-		d.handleEvent(RequestPrepared{group.ID, c.HasArg("delegated"), byteCount, cpuTime})
-		d.advanceTime(getArgument(c, "queue-time", 200*time.Microsecond))
+		d.handleEvent(RequestPrepared{group.ID, c.HasArg("delegated")})
+		d.advanceTime(getArgument(c, "queue-time", timePerGroup))
 		d.handleEvent(RequestSent{group.ID})
 	case "refresh-by-sibling":
 		group.LeafCount = d.revocationCount
