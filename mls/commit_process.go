@@ -118,6 +118,9 @@ func (p *PublicGroup) resolveProposals(config *Config, unwrap handshakeUnwrapper
 		supplied[string(entry.Reference)] = nil
 		proposals[i], referenced = VerifiedProposal{content.Proposal, content.Sender, entry.Reference}, append(referenced, content)
 	}
+	if config.SkipsProposalSignatures {
+		return proposals, nil
+	}
 	return proposals, runParallel(len(referenced), func(i int) error { return p.verifyHandshakeSignature(config, referenced[i]) })
 }
 

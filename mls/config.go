@@ -24,6 +24,10 @@ type Config struct {
 	// KeyPackage. It is for a delivery service that has verified each KeyPackage on
 	// upload, and checks that it knows the KeyPackageRef of each Add.
 	SkipsKeyPackageSignatures bool
+	// SkipsProposalSignatures omits, for a commit, the verification of the signatures of
+	// the proposals that it references and of their Update leaves. It is for a delivery
+	// service that supplies only proposals which VerifyProposal has accepted in that epoch.
+	SkipsProposalSignatures bool
 	// Cache optionally shares public results between the groups of one process.
 	Cache *Cache
 	// MaxPastEpochs is the number of previous epochs whose application messages can

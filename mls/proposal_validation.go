@@ -159,6 +159,9 @@ func (s *commitStage) validateProposedLeaves() error {
 		if i >= len(updated) {
 			return s.validator.validateKeyPackage(added[i-len(updated)].KeyPackage)
 		}
+		if s.validator.config.SkipsProposalSignatures && s.summary.Committer != NoLeaf { // It is not verifyProposal.
+			return s.validator.validateContent(updated[i].New, updated[i].Old)
+		}
 		return s.validator.validateLeaf(updated[i].New, updated[i].Old, updated[i].Index, LeafSourceUpdate)
 	})
 }

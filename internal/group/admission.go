@@ -58,6 +58,8 @@ func NewAdmitter(issuerKeys CredentialVerifier, senderKey ed25519.PrivateKey) *A
 		// No commit is applied unless the account of each added user knows the KeyPackageRef (I5),
 		// and accounts verify the KeyPackages that they store.
 		SkipsKeyPackageSignatures: true,
+		// A commit can reference only the epoch's held proposals and the service's own.
+		SkipsProposalSignatures: true,
 	}
 	return a
 }

@@ -133,7 +133,8 @@ func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChan
 		})
 	}
 	member.IsDelegated = change.IsDelegated
-	t.enforceMinimum(group, change.User, member, t.GetMinimum(change.User))
+	minimum := t.GetMinimum(change.User)
+	t.enforceMinimum(group, change.User, member, minimum, minimum != nil)
 	t.saveRow(memberTable.buildNameKey(group.id, change.User), member)
 	return member
 }

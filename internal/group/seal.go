@@ -40,6 +40,7 @@ func (v *View) HasStaleLeaf(id ID, row *grouppb.Group, user string) (found bool)
 // a group in which the user has no row yet, because changeMember consults the minimum too.
 func (t *transaction) applySeal(command *servicepb.SealRequest) {
 	minimum := t.GetMinimum(command.User)
+	mayBeListed := minimum != nil
 	// While the revocation count stays, an account only gains devices.
 	if minimum == nil || minimum.RevocationCount < command.RevocationCount ||
 		minimum.RevocationCount == command.RevocationCount && len(minimum.DeviceKeys) < len(command.DeviceKeys) {
@@ -49,16 +50,19 @@ func (t *transaction) applySeal(command *servicepb.SealRequest) {
 	for _, groupID := range command.GroupIds {
 		id, _ := ParseID(groupID) // The leader has checked the length.
 		if member, group := t.GetMember(id, command.User), t.loadGroup(id); member != nil && group != nil {
-			t.enforceMinimum(group, command.User, member, minimum)
+			t.enforceMinimum(group, command.User, member, minimum, mayBeListed)
 			t.saveGroup(group)
 		}
 	}
 }
 
 // enforceMinimum updates what depends on both member and minimum, which may be nil. The caller saves group.
-func (t *transaction) enforceMinimum(group *groupState, user string, member *grouppb.Member, minimum *grouppb.Minimum) {
+// mayBeListed is false if the user had no minimum before this command, which saves a read of the stale leaves.
+func (t *transaction) enforceMinimum(
+	group *groupState, user string, member *grouppb.Member, minimum *grouppb.Minimum, mayBeListed bool,
+) {
 	isStale := member.State == korvelv1.Membership_MEMBER && member.RevocationCount < minimum.GetRevocationCount()
-	switch wasStale := t.HasStaleLeaf(group.id, &group.Group, user); {
+	switch wasStale := mayBeListed && t.HasStaleLeaf(group.id, &group.Group, user); {
 	case isStale && !wasStale:
 		t.store.Set(staleLeafTable.buildNameKey(group.id, user), nil)
 		group.StaleLeafCount++

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -27,6 +28,10 @@ const (
 	defaultMaxAge    = 5 * time.Minute
 	maxClockSkew     = time.Minute
 	providerTimeout  = 4 * time.Second
+
+	// administratorCacheTime bounds the time for which a token outlives its signing key.
+	administratorCacheTime  = 5 * time.Second
+	maxCachedAdministrators = 1024
 )
 
 // Every error of a Verifier wraps one of these.
@@ -85,6 +90,13 @@ type Verifier struct {
 	provider  atomic.Pointer[provider]
 	// Separate limits keep the redemption of codes from delaying the download of keys.
 	keyClient, tokenClient *http.Client
+	// administrators is indexed by token. A help desk polls each revocation's status with the same one.
+	administrators *lru.Cache[string, cachedAdministrator]
+}
+
+type cachedAdministrator struct {
+	identity Identity
+	expiry   time.Time
 }
 
 // NewVerifier validates config. It contacts the provider only when the first token arrives.
@@ -103,7 +115,11 @@ func NewVerifier(config Config) (*Verifier, error) {
 	config.AdministratorClaim = cmp.Or(config.AdministratorClaim, "groups")
 	config.MaxAge = cmp.Or(config.MaxAge, defaultMaxAge)
 	config.HTTPClient = cmp.Or(config.HTTPClient, &http.Client{Timeout: providerTimeout})
-	return &Verifier{config: config, keyClient: limitRequestRate(*config.HTTPClient), tokenClient: limitRequestRate(*config.HTTPClient)}, nil
+	administrators, err := lru.New[string, cachedAdministrator](maxCachedAdministrators)
+	return &Verifier{
+		config: config, keyClient: limitRequestRate(*config.HTTPClient), tokenClient: limitRequestRate(*config.HTTPClient),
+		administrators: administrators,
+	}, err
 }
 
 func checkIssuerURL(issuerURL string) error {
@@ -140,6 +156,9 @@ func (v *Verifier) VerifyToken(ctx context.Context, rawToken string) (*Identity,
 
 // VerifyAdministrator verifies an administrator's token, which is valid until it expires.
 func (v *Verifier) VerifyAdministrator(ctx context.Context, rawToken string) (*Identity, error) {
+	if cached, found := v.administrators.Get(rawToken); found && time.Now().Before(cached.expiry) {
+		return &cached.identity, nil
+	}
 	identity, claims, err := v.verifyClaims(ctx, rawToken)
 	if err != nil {
 		return nil, err
@@ -158,6 +177,9 @@ func (v *Verifier) VerifyAdministrator(ctx context.Context, rawToken string) (*I
 	case identity.Organization == "" || len(identity.Organization) > korvelv1.MaxNameBytes:
 		err = fmt.Errorf("claim %s of user %q names no organization", v.config.OrganizationClaim, identity.User)
 	default:
+		expiryUnix, _ := claims["exp"].(float64)
+		lifetime := min(time.Until(time.Unix(int64(expiryUnix), 0)), administratorCacheTime)
+		v.administrators.Add(rawToken, cachedAdministrator{*identity, time.Now().Add(lifetime)})
 		return identity, nil
 	}
 	return nil, fmt.Errorf("%w: %w", ErrNotAdministrator, err)

@@ -95,7 +95,6 @@ type service struct {
 	reserveBudgets *limiterCache[reserveBudgetKey]
 	replica        shard.Replica
 	router         shard.Router
-	rowCache       account.RowCache
 	// uploadSlots bounds the node's concurrent KeyPackage verifications, which would delay Raft.
 	uploadSlots chan struct{}
 	// readSlots bounds the node's concurrent reads of up to 24 MiB, which a request of a few bytes starts.
@@ -130,10 +129,10 @@ func (s *service) getLeader(ctx context.Context) *leader {
 }
 
 func (s *service) Apply(store shard.Store, command []byte) any {
-	return account.ApplyEncoded(s.rowCache.WrapStore(store), command)
+	return account.ApplyEncoded(store, command)
 }
 
-func (s *service) ResetCaches() { s.rowCache = account.RowCache{} }
+func (s *service) ResetCaches() {}
 
 func (s *service) ObserveApplied(results []any) {
 	leader := s.getLeader(s.replica.LeaderContext())

@@ -177,6 +177,7 @@ func (r *replica) View(read func(shard.Reader) error) error {
 		return r.applier.unavailable
 	}
 	reader := &pebbleReader{source: r.host.storage.db, id: r.id, appliedIndex: r.applier.state.Applied.Index}
+	reader.cache, reader.cacheVersion = r.applier.store.cache, r.applier.store.cache.getVersion()
 	err := read(reader)
 	r.host.failOnDamage(reader.err)
 	return cmp.Or(reader.err, err)
@@ -191,11 +192,12 @@ func (r *replica) ViewSnapshot(read func(shard.Reader) error) error {
 func (r *replica) readSnapshot(read func(*pebbleReader) error) error {
 	var snapshot *pebble.Snapshot
 	var restoreCount int
-	reader := &pebbleReader{id: r.id}
+	var reader *pebbleReader
 	if err := r.View(func(current shard.Reader) error {
 		r.host.goroutines.Add(1) // keeps Pebble open
 		snapshot, restoreCount = r.host.storage.db.NewSnapshot(), r.applier.restoreCount
-		reader.source, reader.appliedIndex = snapshot, current.GetAppliedIndex()
+		reader = current.(*pebbleReader)
+		reader.source = snapshot
 		return nil
 	}); err != nil {
 		return err

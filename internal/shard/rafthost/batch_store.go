@@ -3,6 +3,7 @@ package rafthost
 import (
 	"bytes"
 	"hash/maphash"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -41,7 +42,8 @@ type batchStore struct {
 
 func newBatchStore(db *pebble.DB, id shard.ID) *batchStore {
 	indexed := db.NewIndexedBatch()
-	return &batchStore{pebbleReader: pebbleReader{source: indexed, id: id}, indexed: indexed, plain: db.NewBatch(), writeIndexes: map[uint64]int{}}
+	reader := pebbleReader{source: indexed, id: id, cache: &rowCache{}, cacheVersion: math.MaxUint64}
+	return &batchStore{pebbleReader: reader, indexed: indexed, plain: db.NewBatch(), writeIndexes: map[uint64]int{}}
 }
 
 func (s *batchStore) Get(key []byte) ([]byte, bool) {
@@ -81,6 +83,7 @@ func (s *batchStore) DeleteSized(key []byte, valueBytes int) {
 func (s *batchStore) DeleteRange(start, end []byte) {
 	if lower, upper := buildDataBounds(s.id, start, end); bytes.Compare(lower, upper) < 0 {
 		s.moveWrites(s.indexed)
+		s.cache.dropRows()
 		s.recordError(s.indexed.DeleteRange(lower, upper, nil))
 	}
 }
@@ -88,6 +91,7 @@ func (s *batchStore) DeleteRange(start, end []byte) {
 func (s *batchStore) bufferWrite(key, value []byte, isDelete bool) {
 	s.hasSegmentChange = s.hasSegmentChange || len(key) > 0 && key[0] == shard.SegmentKeyspace
 	hash := maphash.Bytes(keyHashSeed, key)
+	s.cache.recordWrite(hash, key, value, !isDelete)
 	index, found := s.writeIndexes[hash]
 	if found && !bytes.Equal(s.writes[index].key, key) { // a hash collision
 		s.moveWrites(s.indexed)

@@ -85,6 +85,9 @@ type pebbleReader struct {
 	source       pebble.Reader
 	id           shard.ID
 	appliedIndex uint64
+	// cache may be nil. cacheVersion is its version for the state that source has.
+	cache        *rowCache
+	cacheVersion uint64
 	keyBuffer    []byte
 	err          error
 }
@@ -106,7 +109,20 @@ func (r *pebbleReader) encodeKey(section byte, key []byte) []byte {
 	return r.keyBuffer
 }
 
-func (r *pebbleReader) Get(key []byte) ([]byte, bool) { return r.getSection(sectionData, key) }
+func (r *pebbleReader) Get(key []byte) ([]byte, bool) {
+	if r.cache == nil {
+		return r.getSection(sectionData, key)
+	}
+	value, exists, isCached := r.cache.findRow(key, r.cacheVersion)
+	if isCached {
+		return value, exists
+	}
+	value, exists = r.getSection(sectionData, key)
+	if r.err == nil {
+		r.cache.recordRead(key, value, exists, r.cacheVersion)
+	}
+	return value, exists
+}
 
 func (r *pebbleReader) getSection(section byte, key []byte) ([]byte, bool) {
 	value, closer, err := r.source.Get(r.encodeKey(section, key))

@@ -170,6 +170,7 @@ func (r *replica) installOfferedSnapshot(responses []*raftpb.Message) {
 	h, staged := r.host, r.offeredSnapshot
 	r.replaceState(func() (appliedState, error) {
 		_, err := h.storage.db.IngestAndExcise(context.Background(), staged.paths, nil, nil, getKeyRange(r.id))
+		r.applier.store.cache.dropRows()
 		r.service.ResetCaches()
 		h.counters.installedSnapshots.Add(1)
 		staged.release(err)

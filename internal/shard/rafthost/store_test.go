@@ -48,13 +48,18 @@ func buildRandomOperation(random *rand.Rand) func(shard.Store) string {
 	}
 }
 
-func TestPebbleAndMemoryStoresAgree(t *testing.T) {
+func openMemoryDB(t *testing.T) *pebble.DB {
 	config := HostConfig{DataFS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)}
 	db, err := pebble.Open("state", buildPebbleOptions(config, newStateFS(config.DataFS, func(err error) { t.Error(err) })))
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = db.Close() })
+	return db
+}
+
+func TestPebbleAndMemoryStoresAgree(t *testing.T) {
+	db := openMemoryDB(t)
 	// Two adjacent shards also show that neither reaches the other's keys.
 	stores := []*batchStore{newBatchStore(db, shard.NewID(shard.KindGroup, 0)), newBatchStore(db, shard.NewID(shard.KindGroup, 1))}
 	models, random := []*shard.MemoryStore{shard.NewMemoryStore(), shard.NewMemoryStore()}, rand.New(rand.NewPCG(1, 1))
