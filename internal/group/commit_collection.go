@@ -5,7 +5,8 @@ import "time"
 // A group accepts one commit for each turnaround of a device. When more leaf updates wait, a
 // commitQueue collects them as proposals for one commit.
 
-// startCollection asks every waiting leaf update for a proposal, if there are many and next is one of them.
+// startCollection asks every waiting leaf update for a proposal, if next is one of them, and many
+// wait or next expects others.
 func (q *commitQueue) startCollection(next *waiter, now time.Time) {
 	if !next.canJoinCollection() || next.collectionCount >= q.maxCollections {
 		return
@@ -16,13 +17,13 @@ func (q *commitQueue) startCollection(next *waiter, now time.Time) {
 			candidates = append(candidates, w)
 		}
 	}
-	if max(len(candidates), next.StaleLeafCount) <= q.serialCount+q.memberCount/q.membersPerSerial {
+	if next.StaleLeafCount <= 1 && len(candidates) <= q.serialCount+q.memberCount/q.membersPerSerial {
 		return
 	}
 	for _, w := range candidates {
 		w.requestProposal()
 	}
-	q.collectionEnd, q.expectedCount = now.Add(computeReservationTerm(q.memberCount, 0)), next.StaleLeafCount
+	q.collectionEnd, q.expectedCount = now.Add(q.backlog+computeReservationTerm(q.memberCount, 0)), next.StaleLeafCount
 	q.version++
 	if q.findFirst(func(w *waiter) bool { return w.Proposal != nil }) != nil {
 		q.limitCollection(now)
@@ -51,15 +52,13 @@ func (q *commitQueue) joinCollection(w *waiter, now time.Time) {
 
 // limitCollection bounds the time for which a proposal that exists now waits for the others.
 func (q *commitQueue) limitCollection(now time.Time) {
-	missedCount := 0
+	duration := min(collectionTimePerLeaf*time.Duration(max(q.expectedCount-q.serialCount, 0)), maxCollectionTime)
 	for _, w := range q.waiters {
 		if w.owesProposal {
-			missedCount = max(missedCount, w.collectionCount-1)
+			duration = max(duration, baseCollectionTime<<min(w.collectionCount-1, maxCollectionDoublings))
 		}
 	}
-	duration := max(baseCollectionTime<<min(missedCount, maxCollectionDoublings),
-		min(collectionTimePerLeaf*time.Duration(q.expectedCount), maxCollectionTime))
-	if end := now.Add(duration); end.Before(q.collectionEnd) {
+	if end := now.Add(q.backlog + duration); end.Before(q.collectionEnd) {
 		q.collectionEnd = end
 		q.version++
 	}

@@ -20,7 +20,7 @@ const (
 	baseCollectionTime     = 250 * time.Millisecond
 	maxCollectionDoublings = 2
 	// A group stays sealed until its last refresh, so a delegated one waits for the others: for
-	// collectionTimePerLeaf for each stale leaf, up to maxCollectionTime. See journal/recall.md.
+	// collectionTimePerLeaf for each stale leaf beyond serialCount, up to maxCollectionTime. See journal/recall.md.
 	collectionTimePerLeaf = 150 * time.Millisecond
 	maxCollectionTime     = 1250 * time.Millisecond
 

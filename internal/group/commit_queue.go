@@ -20,6 +20,8 @@ type commitQueue struct {
 	collectionEnd time.Time
 	// expectedCount is the number of proposals for which a collection waits, even if their users are not queued.
 	expectedCount int
+	// backlog is that of the latest arrival.
+	backlog time.Duration
 }
 
 // waiter is a user's position. Its Arrival is the latest, but keeps a Proposal until the epoch ends.
@@ -90,7 +92,7 @@ func (q *commitQueue) enter(arrival Arrival, now time.Time) bool {
 	if arrival.Proposal == nil {
 		arrival.Proposal = w.Proposal
 	}
-	w.Arrival = arrival
+	w.Arrival, q.backlog = arrival, arrival.Backlog
 	w.requestCount++
 	if q.isCollecting() {
 		q.joinCollection(w, now)
@@ -176,7 +178,7 @@ func (q *commitQueue) grantTurn(w *waiter, now time.Time) {
 	q.holder, w.Delegates = w, w.Delegates && w.delegationCount < maxDelegations
 	q.version++
 	if w.isDelegating() {
-		w.deadline = now.Add(baseDelegationTerm + delegationTermPerMember*time.Duration(q.memberCount))
+		w.deadline = now.Add(q.backlog + baseDelegationTerm + delegationTermPerMember*time.Duration(q.memberCount))
 		w.isInvitationDue = true
 		w.delegationCount++
 		return
@@ -185,6 +187,6 @@ func (q *commitQueue) grantTurn(w *waiter, now time.Time) {
 	if w.IsResync {
 		memberCount *= resyncTermFactor
 	}
-	w.deadline = now.Add(min(computeReservationTerm(memberCount, w.turnCount), maxTerm) / q.termDivisor)
+	w.deadline = now.Add(min(q.backlog+computeReservationTerm(memberCount, w.turnCount), maxTerm) / q.termDivisor)
 	w.turnCount++
 }

@@ -36,6 +36,9 @@ type Arrival struct {
 	IsResync  bool
 	// StaleLeafCount is the group's. It is set for a delegation, which waits for the other stale leaves' proposals.
 	StaleLeafCount int
+	// Backlog estimates the delay in the leader's queues. It lengthens the request's turns and collections, because
+	// each that expires causes more requests.
+	Backlog time.Duration
 }
 
 // Turn tells a waiting request what to do. The zero value means that it should retry by itself.
@@ -95,6 +98,9 @@ func (s *CommitScheduler) Blocks(class Class, commit *Handshake, now time.Time) 
 func (s *CommitScheduler) CarriesRefresh(commit *Handshake) bool {
 	return s.queues[ClassRefresh].held.isCoveredBy(commit, "")
 }
+
+// HasRefreshTurn reports whether a refresh has the turn. A commit that Blocks has let pass then uses that turn.
+func (s *CommitScheduler) HasRefreshTurn() bool { return s.queues[ClassRefresh].holder != nil }
 
 // Enter queues a request, which must later call Exit. It returns false if the user's turns are used up.
 func (s *CommitScheduler) Enter(arrival Arrival, memberCount int, now time.Time) bool {

@@ -36,6 +36,8 @@ type handshakeCall struct {
 	ordinaryTurn *group.Turn
 	// carriesRefresh is set for a commit that covers another user's refresh.
 	carriesRefresh bool
+	// hasTurn is set for a commit for which a refresh's turn waits.
+	hasTurn bool
 
 	// The result of validating a commit or a proposal.
 	admission *group.Admission
@@ -93,6 +95,8 @@ func (c *call) submitCommit(request *korvelv1.CommitRequest) (*korvelv1.CommitRe
 	if err != nil {
 		return nil, err
 	}
+	c.handshakeCount.Add(1)
+	defer c.handshakeCount.Add(-1)
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
 	h := &handshakeCall{call: c, coordinator: coordinator, handshake: handshake, afterSequence: request.AfterSequence}
@@ -154,6 +158,7 @@ func (c *handshakeCall) acquireTurn() error {
 	case c.isSenderStale && !c.isRefresh():
 		return newStaleLeafError(c.caller.User)
 	case c.isUrgent():
+		c.hasTurn = c.coordinator.scheduler.HasRefreshTurn()
 		return nil
 	case c.isInvited && !c.coordinator.scheduler.IsIdle(time.Now()): // It only fills the tree, and yields to all.
 		return group.ErrConflict
@@ -204,7 +209,9 @@ func (c *handshakeCall) admitCommit(held group.HeldProposals) error {
 // validateInEpoch runs validate on a worker, unless the epoch ends while it is queued.
 func (c *handshakeCall) validateInEpoch(validate func(*group.Epoch) error) error {
 	workers := c.ordinaryWorkers
-	if c.isUrgent() {
+	if c.hasTurn {
+		workers = c.turnWorkers
+	} else if c.isUrgent() {
 		workers = c.refreshWorkers
 	}
 	return workers.runTaskBefore(c.deadline, func() error {
@@ -295,6 +302,8 @@ func (c *call) submitUpdate(request *korvelv1.ProposeUpdateRequest) (*korvelv1.C
 	if err != nil {
 		return nil, err
 	}
+	c.handshakeCount.Add(1)
+	defer c.handshakeCount.Add(-1)
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
 	h := &handshakeCall{call: c, coordinator: coordinator, handshake: handshake, afterSequence: request.AfterSequence}

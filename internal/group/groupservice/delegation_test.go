@@ -242,7 +242,7 @@ func TestSiblingWithAnExpiredBacklogGetsNoSigningContext(t *testing.T) {
 }
 
 func TestDelegationsOfARecallShareOneCommit(t *testing.T) {
-	const ownerCount, arrivalInterval = 6, 150 * time.Millisecond
+	const ownerCount, arrivalInterval = 6, 100 * time.Millisecond
 	for _, absentCount := range []int{0, 2} {
 		runWithGroup(t, 1+ownerCount+absentCount, func(f *fixture) {
 			committer := f.members[0]
@@ -257,7 +257,7 @@ func TestDelegationsOfARecallShareOneCommit(t *testing.T) {
 				replies = append(replies, responses)
 			}
 			if absentCount > 0 { // The collection times out.
-				time.Sleep(3 * arrivalInterval)
+				time.Sleep(5 * arrivalInterval)
 			}
 			commit := f.buildInvitedCommit(f.requireInvitation(committer))
 			sequence := f.requireSuccess(committer, commit).GetCommit().Sequence

@@ -48,6 +48,29 @@ func (c *call) serveRead(request *korvelv1.Request) (*korvelv1.Response, error) 
 	return nil, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "%T is not a group request", request.Body)
 }
 
+// serveFetch is serveRead without a goroutine. After the loss of a node, tens of thousands of fetches wait at once.
+func (c *call) serveFetch(request *korvelv1.FetchRequest, reply replyFunc) {
+	answerFetch := func(err error) {
+		var response *korvelv1.FetchResponse
+		if err == nil {
+			response, err = c.fetchRecords(request)
+			c.logUnreadable(err)
+		}
+		if korvelv1.GetErrorCode(err) != korvelv1.Error_UNSPECIFIED {
+			reply.sendResponse(servicepb.NewErrorResponse(err), nil)
+			return
+		}
+		reply.sendResponse(&korvelv1.Response{Body: &korvelv1.Response_Fetch{Fetch: response}}, err)
+	}
+	c.replica.ReadBarrierAsync(func(err error) {
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		c.fetchWorkers.submitTask(c.deadline, answerFetch)
+	})
+}
+
 // runRead runs a read of a tree or a replay. If the caller's leaf is stale, it is part of a refresh.
 func (c *call) runRead(read func() error) error {
 	workers := c.ordinaryWorkers
@@ -79,7 +102,7 @@ func (c *call) fetchRecords(request *korvelv1.FetchRequest) (response *korvelv1.
 	return response, err
 }
 
-// fetchReplay serves a fetch with the replay limit, for which a commit waits, outside the fetchQueue.
+// fetchReplay serves a fetch with the replay limit, for which a commit waits, outside fetchWorkers.
 func (c *call) fetchReplay(request *korvelv1.FetchRequest) (response *korvelv1.FetchResponse, err error) {
 	err = c.runRead(func() (err error) { response, err = c.fetchRecords(request); return err })
 	return response, err

@@ -125,17 +125,23 @@ func TestUnusedReservationsLengthenAndExhaustTheQuota(t *testing.T) {
 	})
 }
 
+func occupyWorkers(pool *workerPool) (release func()) {
+	released := make(chan struct{})
+	for range pool.maxWorkerCount {
+		pool.submitTask(0, func(error) { <-released })
+	}
+	return func() { close(released) }
+}
+
 func TestOverloadIsShedAndDoesNotDelayARefresh(t *testing.T) {
 	runWithGroup(t, 3, func(f *fixture) {
 		ordinary, committer, resyncer := f.members[0], f.members[1], f.members[2]
-		slots := f.cluster.Service(groupShard).(*service).ordinaryWorkers.slots
-		for range cap(slots) {
-			slots <- struct{}{}
-		}
-		request := ordinary.BuildCommit(nil)
+		workers, request := f.cluster.Service(groupShard).(*service).ordinaryWorkers, ordinary.BuildCommit(nil)
+		time.AfterFunc(ordinaryQueueTimeout+time.Millisecond, occupyWorkers(workers))
 		f.requireError(ordinary, request, korvelv1.Error_OVERLOADED)
 		var retries sync.WaitGroup
 		defer retries.Wait()
+		defer occupyWorkers(workers)()
 		for range 10 {
 			retries.Go(func() { f.submitRequest(ordinary, request) })
 		}
@@ -220,18 +226,12 @@ func TestUnusedTurnExpiresAndNeverDelaysARefresh(t *testing.T) {
 
 func TestFetchThatWaitedTooLongIsShed(t *testing.T) {
 	runWithGroup(t, 1, func(f *fixture) {
-		member, queue := f.members[0], f.cluster.Service(groupShard).(*service).fetchQueue
-		setWorkerCount := func(count int) {
-			queue.mutex.Lock()
-			defer queue.mutex.Unlock()
-			queue.freeWorkerCount = count
-		}
-		setWorkerCount(0)
+		member, releaseWorkers := f.members[0], occupyWorkers(f.cluster.Service(groupShard).(*service).fetchWorkers)
 		delayed := make(chan *korvelv1.Response)
 		go func() { delayed <- f.submitRequest(member, &korvelv1.FetchRequest{}) }()
 		f.requireSuccess(member, &korvelv1.FetchRequest{UseReplayLimit: true})
 		time.Sleep(fetchQueueTimeout + time.Millisecond)
-		setWorkerCount(1)
+		releaseWorkers()
 		f.requireSuccess(member, &korvelv1.FetchRequest{})
 		if response := <-delayed; response.GetError().GetCode() != korvelv1.Error_OVERLOADED {
 			f.Fatalf("response %v, expected OVERLOADED", response)

@@ -58,16 +58,13 @@ func TestRetriedMessageKeepsItsSequence(t *testing.T) {
 
 func TestLaggingSenderNeedsNoScanAndKeepsDuplicateDetection(t *testing.T) {
 	runWithGroup(t, 1, func(f *fixture) {
-		sender, slots := f.members[0], f.cluster.Service(groupShard).(*service).scanWorkers.slots
-		for range cap(slots) {
-			slots <- struct{}{}
-		}
+		sender, releaseWorkers := f.members[0], occupyWorkers(f.cluster.Service(groupShard).(*service).scanWorkers)
 		first := sender.BuildMessage("")
 		f.requireSequence(f.submitRequest(sender, first), 2)
 		for index := range uint64(5000) {
 			f.requireSequence(f.submitRequest(sender, sender.BuildMessage("")), 3+index)
 		}
-		<-slots
+		releaseWorkers()
 		f.requireSequence(f.submitRequest(sender, first), 2)
 	})
 }

@@ -65,10 +65,14 @@ type node struct {
 	replicaCount *atomic.Int64
 	// archiveMutex limits the writing of segments to one core.
 	archiveMutex sync.Mutex
-	// Refreshes have their own workers, so that they never queue behind other work.
-	refreshWorkers, ordinaryWorkers, scanWorkers, headWorkers workerLimit
-	fetchQueue                                                *fetchQueue
-	fillBudget                                                fillBudget
+	// Refreshes have their own workers, so that they never queue behind other work. So do those with a turn,
+	// which would otherwise expire behind the first attempts in other groups.
+	turnWorkers, refreshWorkers, ordinaryWorkers, scanWorkers, headWorkers *workerPool
+	// fetchWorkers also bounds the memory of responses.
+	fetchWorkers *workerPool
+	// handshakeCount is the number of unanswered commits and proposals.
+	handshakeCount atomic.Int64
+	fillBudget     fillBudget
 }
 
 type service struct {
@@ -93,12 +97,17 @@ func NewFactory(config Config) shard.ServiceFactory {
 	if config.PushToOneMember == nil {
 		config.PushToOneMember = func(context.Context, shard.ID, *servicepb.MemberPushRequest) string { return "" }
 	}
+	coreCount := runtime.GOMAXPROCS(0)
 	shared := &node{
 		config: config, replicaCount: new(atomic.Int64), admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
-		epochs:         &epochCache{entries: group.NewCache[*group.Epoch](config.getTreeCacheBytes())},
-		recipients:     group.NewRecipientCache(config.SenderKey),
-		refreshWorkers: newWorkerLimit(refreshQueueTimeout), headWorkers: newWorkerLimit(refreshQueueTimeout), fetchQueue: newFetchQueue(),
-		ordinaryWorkers: newWorkerLimit(ordinaryQueueTimeout), scanWorkers: newWorkerLimit(ordinaryQueueTimeout),
+		epochs:          &epochCache{entries: group.NewCache[*group.Epoch](config.getTreeCacheBytes())},
+		recipients:      group.NewRecipientCache(config.SenderKey),
+		turnWorkers:     newWorkerPool(coreCount/2, refreshQueueTimeout),
+		refreshWorkers:  newWorkerPool(coreCount/2, refreshQueueTimeout),
+		ordinaryWorkers: newWorkerPool(coreCount-1, ordinaryQueueTimeout),
+		scanWorkers:     newWorkerPool(coreCount-1, ordinaryQueueTimeout),
+		headWorkers:     newWorkerPool(coreCount-1, refreshQueueTimeout),
+		fetchWorkers:    newWorkerPool(coreCount/2, fetchQueueTimeout),
 	}
 	return func(replica shard.Replica, router shard.Router) shard.Service {
 		s := &service{node: shared, Machine: shared.newMachine(), replica: replica, router: router}
@@ -206,7 +215,9 @@ func (s *service) serveDevice(request shard.Request) {
 			return
 		}
 		go func() {
-			growStack(0)
+			if input.Request.GetProposeUpdate() == nil { // In a recall, tens of thousands of those wait at once.
+				growStack(0)
+			}
 			response, err := c.dispatchRequest(input.Request)
 			reply.sendResponse(s.confirmRefusal(ctx, response, err))
 		}()

@@ -95,7 +95,7 @@ func (s *service) runTreeFill(ctx context.Context) {
 func (s *service) waitForSpareCapacity(ctx context.Context) bool {
 	for delay := fillInterval; shard.SleepContext(ctx, max(delay, fillInterval)); {
 		delay = s.fillBudget.takeTurn()
-		if delay == 0 && len(s.ordinaryWorkers.slots)+len(s.refreshWorkers.slots) == 0 {
+		if delay == 0 && s.ordinaryWorkers.isIdle() && s.refreshWorkers.isIdle() {
 			return true
 		}
 	}

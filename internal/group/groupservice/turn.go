@@ -8,16 +8,24 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// awaitTurn queues a request and waits, with the lock released, for its turn. After maxWaitTime it
+const (
+	// Each unanswered handshake of a node delays the others by about backlogPerHandshake.
+	backlogPerHandshake = 200 * time.Microsecond
+	maxBacklog          = time.Second
+)
+
+// awaitTurn queues a request and waits, with the lock released, for its turn. After a timeout it
 // returns the turn that brings the device back at the lowest cost.
 func (c *call) awaitTurn(coordinator *coordinator, arrival group.Arrival, memberCount int) group.Turn {
 	scheduler, start := &coordinator.scheduler, time.Now()
+	arrival.Backlog = min(backlogPerHandshake*time.Duration(max(c.handshakeCount.Load()-1, 0)), maxBacklog)
+	timeout := maxWaitTime + 2*arrival.Backlog // Both a collection and a turn last longer.
 	if !scheduler.Enter(arrival, memberCount, start) {
 		return group.Turn{}
 	}
 	defer func() { scheduler.Exit(arrival, time.Now()) }()
 	var invitedUsers []string
-	for now := start; now.Sub(start) < maxWaitTime && c.ctx.Err() == nil; now = time.Now() {
+	for now := start; now.Sub(start) < timeout && c.ctx.Err() == nil; now = time.Now() {
 		switch turn := scheduler.Poll(arrival, now); {
 		case turn.InvitesMember:
 			user := c.inviteCommitter(coordinator, turn.Proposals, invitedUsers)
@@ -28,7 +36,7 @@ func (c *call) awaitTurn(coordinator *coordinator, arrival group.Arrival, member
 		case turn.PollAt.IsZero():
 			return turn
 		default:
-			coordinator.waitForChange(c.ctx, min(turn.PollAt.Sub(now), maxWaitTime-now.Sub(start)))
+			coordinator.waitForChange(c.ctx, min(turn.PollAt.Sub(now), timeout-now.Sub(start)))
 		}
 	}
 	return group.Turn{SubmitProposal: arrival.Class == group.ClassRefresh}

@@ -2,49 +2,104 @@ package groupservice
 
 import (
 	"fmt"
-	"runtime"
+	"sync"
 	"time"
 
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
 )
 
-// A request's context does not end when its caller stops waiting. Without these timeouts, an
-// overloaded node would spend its time on requests whose callers have already retried.
 const (
+	// A request's context does not end when its caller stops waiting. Without these timeouts, an
+	// overloaded node would spend its time on requests whose callers have already retried.
 	ordinaryQueueTimeout = time.Second
+	fetchQueueTimeout    = 2 * time.Second
 	refreshQueueTimeout  = 4 * time.Second
+
+	maxQueuedTasks = 1 << 16
 )
 
-// workerLimit bounds the goroutines that do one class of CPU-bound work. Without it, a burst of
-// commits fills the run queue and delays the goroutines that replicate messages.
-type workerLimit struct {
-	slots        chan struct{}
-	queueTimeout time.Duration
+var errQueueFull = fmt.Errorf("%w: %d tasks wait for a worker", shard.ErrOverloaded, maxQueuedTasks)
+
+// workerPool runs one class of CPU-bound work on a bounded number of goroutines, which exist only while
+// tasks do. Without it, a burst of requests fills the run queue and delays Raft, and each request grows a
+// stack that the garbage collector must scan (journal/group-state.md, journal/recall.md).
+type workerPool struct {
+	maxWorkerCount int
+	queueTimeout   time.Duration
+
+	mutex       sync.Mutex
+	tasks       []queuedTask
+	workerCount int
 }
 
-func newWorkerLimit(queueTimeout time.Duration) workerLimit {
-	return workerLimit{make(chan struct{}, max(2, runtime.GOMAXPROCS(0)-1)), queueTimeout}
+type queuedTask struct {
+	run           func(refusal error)
+	deadline      traffic.Deadline
+	queueDeadline time.Time
+}
+
+func newWorkerPool(maxWorkerCount int, queueTimeout time.Duration) *workerPool {
+	return &workerPool{maxWorkerCount: max(2, maxWorkerCount), queueTimeout: queueTimeout}
+}
+
+// submitTask calls run once: with nil on a worker, or with the reason for which the task is dropped.
+func (p *workerPool) submitTask(deadline traffic.Deadline, run func(refusal error)) {
+	p.mutex.Lock()
+	if len(p.tasks) >= maxQueuedTasks {
+		p.mutex.Unlock()
+		run(errQueueFull)
+		return
+	}
+	defer p.mutex.Unlock()
+	p.tasks = append(p.tasks, queuedTask{run, deadline, time.Now().Add(p.queueTimeout)})
+	if p.workerCount < p.maxWorkerCount {
+		p.workerCount++
+		go p.runWorker()
+	}
+}
+
+func (p *workerPool) runWorker() {
+	growStack(0)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for len(p.tasks) > 0 {
+		task := p.tasks[0]
+		p.tasks[0], p.tasks = queuedTask{}, p.tasks[1:]
+		p.mutex.Unlock()
+		task.run(p.checkDeadlines(task))
+		p.mutex.Lock()
+	}
+	p.workerCount--
+}
+
+func (p *workerPool) checkDeadlines(task queuedTask) error {
+	if time.Now().After(task.queueDeadline) {
+		return fmt.Errorf("%w: no worker was free for %v", shard.ErrOverloaded, p.queueTimeout)
+	} else if task.deadline.HasPassed() {
+		return shard.ErrDeadlinePassed
+	}
+	return nil
 }
 
 // runTask must not be called with a group's lock held: a refresh would then wait for this queue
 // once for each request ahead of it (P3, journal/reservations.md).
-func (l workerLimit) runTask(task func() error) error {
-	select {
-	case l.slots <- struct{}{}:
-	case <-time.After(l.queueTimeout):
-		return fmt.Errorf("%w: no worker was free for %v", shard.ErrOverloaded, l.queueTimeout)
-	}
-	defer func() { <-l.slots }()
-	return task()
-}
+func (p *workerPool) runTask(task func() error) error { return p.runTaskBefore(0, task) }
 
 // runTaskBefore is runTask for the first step of a request, which has had no effect yet.
-func (l workerLimit) runTaskBefore(deadline traffic.Deadline, task func() error) error {
-	return l.runTask(func() error {
-		if deadline.HasPassed() {
-			return shard.ErrDeadlinePassed
+func (p *workerPool) runTaskBefore(deadline traffic.Deadline, task func() error) error {
+	result := make(chan error, 1)
+	p.submitTask(deadline, func(err error) {
+		if err == nil {
+			err = task()
 		}
-		return task()
+		result <- err
 	})
+	return <-result
+}
+
+func (p *workerPool) isIdle() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.workerCount == 0
 }
