@@ -64,16 +64,17 @@ func (q *commitQueue) limitCollection(now time.Time) {
 	}
 }
 
-func (q *commitQueue) lacksProposals() bool {
-	proposalCount := 0
+func (q *commitQueue) countProposals() (count int) {
 	for _, w := range q.waiters {
-		if w.owesProposal {
-			return true
-		} else if w.Proposal != nil {
-			proposalCount++
+		if w.Proposal != nil {
+			count++
 		}
 	}
-	return proposalCount < q.expectedCount
+	return count
+}
+
+func (q *commitQueue) lacksProposals() bool {
+	return q.countProposals() < q.expectedCount || q.findFirst(func(w *waiter) bool { return w.owesProposal }) != nil
 }
 
 // finishCollection returns the first waiter with a proposal, or else fallback.
@@ -85,6 +86,11 @@ func (q *commitQueue) finishCollection(fallback *waiter) *waiter {
 	next := q.findFirst(func(w *waiter) bool { return w.requestCount > 0 && w.Proposal != nil })
 	if next == nil {
 		return fallback
+	}
+	// One commit for several refreshes is worth a sibling's time. Unlike an invited member, it has a generation.
+	committer := q.findFirst(func(w *waiter) bool { return w.requestCount > 0 && w.Proposal != nil && !w.IsBehind })
+	if committer != nil && q.countProposals() > 1 {
+		next, committer.Delegates = committer, false
 	}
 	next.turnCount = max(next.turnCount, q.sharedTurnCount) // Any other commit would void the proposals.
 	return next

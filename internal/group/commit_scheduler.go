@@ -33,7 +33,9 @@ type Arrival struct {
 	CanPropose bool
 	// Delegates means that a member who does not wait should commit Proposal.
 	Delegates bool
-	IsResync  bool
+	// IsBehind marks a delegating sender that would have to replay commits before it could commit.
+	IsBehind bool
+	IsResync bool
 	// StaleLeafCount is the group's. It is set for a delegation, which waits for the other stale leaves' proposals.
 	StaleLeafCount int
 	// Backlog estimates the delay in the leader's queues. It lengthens the request's turns and collections, because

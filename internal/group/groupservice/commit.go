@@ -38,6 +38,8 @@ type handshakeCall struct {
 	carriesRefresh bool
 	// hasTurn is set for a commit for which a refresh's turn waits.
 	hasTurn bool
+	// isBehind is set for a proposal whose sender has not applied the commit that started its epoch.
+	isBehind bool
 
 	// The result of validating a commit or a proposal.
 	admission *group.Admission
@@ -278,6 +280,7 @@ func (c *call) proposeAdmission(admission *group.Admission) (sequence uint64, er
 	}
 	result, err := c.proposeCommand(c.ctx, command)
 	if err == nil {
+		admission.Next.Row.Sequence = result.Sequence
 		c.epochs.storeEpoch(c.id, admission.Next)
 	}
 	return result.Sequence, err
@@ -321,6 +324,7 @@ func (c *handshakeCall) admitUpdate() error {
 		return err
 	}
 	return c.validateInEpoch(func(epoch *group.Epoch) (err error) {
+		c.isBehind = c.afterSequence < epoch.Row.Sequence
 		c.proposal, err = group.AdmitUpdate(epoch, c.handshake)
 		return err
 	})

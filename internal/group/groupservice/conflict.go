@@ -75,7 +75,7 @@ func (c *handshakeCall) buildArrival() group.Arrival {
 		arrival.IsResync, arrival.CanPropose = c.handshake.IsExternal(), !c.handshake.IsExternal()
 	}
 	if arrival.Delegates {
-		arrival.StaleLeafCount = c.staleLeafCount
+		arrival.StaleLeafCount, arrival.IsBehind = c.staleLeafCount, c.isBehind
 	}
 	return arrival
 }

@@ -245,23 +245,24 @@ func TestDelegationsOfARecallShareOneCommit(t *testing.T) {
 	const ownerCount, arrivalInterval = 6, 100 * time.Millisecond
 	for _, absentCount := range []int{0, 2} {
 		runWithGroup(t, 1+ownerCount+absentCount, func(f *fixture) {
-			committer := f.members[0]
-			f.gateway.connectMembers(committer)
 			for _, member := range f.members[1:] {
 				f.sealMember(member, 1)
 			}
+			start := time.Now()
 			var replies []<-chan *korvelv1.Response
 			for _, owner := range f.members[1 : 1+ownerCount] {
 				time.Sleep(arrivalInterval)
 				_, responses := f.startDelegation(owner)
 				replies = append(replies, responses)
 			}
-			if absentCount > 0 { // The collection times out.
-				time.Sleep(5 * arrivalInterval)
+			committer, turn := f.members[1], (<-replies[0]).GetCommit().GetConflict()
+			commit := f.buildInvitedCommit(invitation{&korvelv1.CommitInvitation{Proposals: turn.Proposals}, committer})
+			commit.Invited = false
+			if hasWaited := time.Since(start) > ownerCount*arrivalInterval; hasWaited != (absentCount > 0) {
+				f.Fatalf("with %d absent users the turn came after %v", absentCount, time.Since(start))
 			}
-			commit := f.buildInvitedCommit(f.requireInvitation(committer))
 			sequence := f.requireSuccess(committer, commit).GetCommit().Sequence
-			for _, responses := range replies {
+			for _, responses := range replies[1:] {
 				f.requireSequence(<-responses, sequence)
 			}
 			f.requireAgreement()
