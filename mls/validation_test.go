@@ -298,3 +298,28 @@ func TestResyncCannotKeepKeyAboveItsNewLeaf(t *testing.T) {
 	_, _, err := g.server.ProcessCommit(result.Message, nil)
 	requireError(t, err, ErrDuplicateKey)
 }
+
+func TestVerifyProposalIgnoresSkipsProposalSignatures(t *testing.T) {
+	g := newDefaultTestGroup(t, 3)
+	server := requireValue(LoadPublicGroup(&Config{SkipsProposalSignatures: true}, g.server.MarshalState(), g.follower))
+	valid := requireValue(g.members[1].ProposeUpdate(LeafOptions{}, ProposalOptions{})).Message
+	requireValue(server.VerifyProposal(valid))
+
+	modified := reparseMessage(valid).Public
+	modified.Signature = invertLastBit(modified.Signature)
+	_, err := server.VerifyProposal(reparseMessage(&Message{Public: modified}))
+	requireError(t, err, ErrSignature)
+
+	update, _, err := g.members[1].buildUpdate(LeafOptions{})
+	requireNoError(t, err)
+	update.Leaf.Signature = invertLastBit(update.Leaf.Signature)
+	_, err = server.VerifyProposal(reparseMessage(signProposal(t, g.members[1], update)))
+	requireError(t, err, ErrSignature)
+}
+
+func signProposal(t *testing.T, member *Group, proposal *Proposal) *Message {
+	content := requireValue(member.signContent(FramedContent{ContentType: ContentProposal, Proposal: proposal}, nil))
+	_, message, err := member.wrapHandshake(content, nil)
+	requireNoError(t, err)
+	return message
+}
