@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +21,7 @@ import (
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/sibling"
+	"korvel.example/korvel/internal/sim/stolen"
 	"korvel.example/korvel/internal/sim/workload"
 )
 
@@ -33,6 +33,10 @@ type floodPopulation struct {
 	phone       sibling.Config
 	keyPackages []*deviceengine.KeyPackage
 	groups      []deviceengine.GroupID
+	sizes       []int
+	flood       flood
+	// replacements holds, for each colleague, one single-use KeyPackage for each of the colleague's groups.
+	replacements []chan *deviceengine.KeyPackage
 }
 
 func (p *floodPopulation) requireNoError(err error) {
@@ -42,17 +46,49 @@ func (p *floodPopulation) requireNoError(err error) {
 	}
 }
 
-// BenchmarkRevocationAfterFlood times P3 on a phone after a thief has spent a full quota and a day's refill.
+// flood is one way to spend the quotas.
+type flood struct {
+	name string
+	// groupSize is that of the groups that the thief creates. With 0 it creates none.
+	groupSize int
+	// replacesLeaves: the thief gives every other member of the user's groups a new leaf.
+	replacesLeaves bool
+	// hijacksLeaves: the phone has applied a commit that it cannot follow in each of the user's groups.
+	hijacksLeaves bool
+	// computeBacklog, if set, returns the number of bytes that the thief sends to one of the user's groups.
+	computeBacklog func(memberCount int) int
+}
+
+// computeLargeBacklog spreads most of the byte quota over 3,000 groups.
+func computeLargeBacklog(int) int { return 160 << 10 }
+
+// computeReplayedBacklog stays just below the size from which the phone resyncs instead of downloading it.
+func computeReplayedBacklog(memberCount int) int {
+	if memberCount > 512 {
+		return 28<<10 + 256*memberCount
+	}
+	return 1500 + 98*memberCount
+}
+
+var floods = []flood{
+	{name: "none"},
+	{name: "large_backlog_size_1", groupSize: 1, computeBacklog: computeLargeBacklog},
+	{name: "large_backlog_size_20", groupSize: 20, computeBacklog: computeLargeBacklog},
+	{name: "large_backlog_size_2000", groupSize: 2000, computeBacklog: computeLargeBacklog},
+	{name: "replayed_backlog", groupSize: 20, computeBacklog: computeReplayedBacklog},
+	{name: "tree_sized_backlog", groupSize: 20, computeBacklog: func(memberCount int) int { return 390 * memberCount }},
+	{name: "hijacked_leaves", groupSize: 20, hijacksLeaves: true},
+	{name: "replaced_leaves", groupSize: 500, replacesLeaves: true},
+}
+
+// BenchmarkRevocationAfterFlood times P3 on a phone after a thief has had a full quota and a day's refill.
 // No other member is online to commit for the phone. Run it with -benchtime 1x.
 func BenchmarkRevocationAfterFlood(b *testing.B) {
 	for _, groupCount := range []int{150, 3000} {
-		// With a size of 0 the thief does nothing.
-		for _, floodSize := range []int{0, 1, 20, 500, 2000} {
-			b.Run(fmt.Sprintf("groups=%d/flood_size=%d", groupCount, floodSize), func(b *testing.B) {
-				p := buildFloodPopulation(b, groupCount)
-				if floodSize > 0 {
-					p.exhaustQuotas(floodSize)
-				}
+		for _, flood := range floods {
+			b.Run(fmt.Sprintf("groups=%d/%s", groupCount, flood.name), func(b *testing.B) {
+				p := buildFloodPopulation(b, groupCount, flood)
+				p.runFlood()
 				p.timeRevocation()
 			})
 		}
@@ -72,10 +108,10 @@ func (p *floodPopulation) listGroupSizes(groupCount int) (sizes []int) {
 	return sizes
 }
 
-func buildFloodPopulation(b *testing.B, groupCount int) *floodPopulation {
+func buildFloodPopulation(b *testing.B, groupCount int, flood flood) *floodPopulation {
 	ctx := b.Context()
 	started, err := fixture.Start(ctx, localcluster.Options{})
-	p := &floodPopulation{Fixture: started, b: b}
+	p := &floodPopulation{Fixture: started, b: b, flood: flood}
 	p.requireNoError(err)
 	b.Cleanup(func() { p.requireNoError(p.Close()) })
 	template := p.BuildConfig("", "laptop")
@@ -91,12 +127,16 @@ func buildFloodPopulation(b *testing.B, groupCount int) *floodPopulation {
 	p.requireNoError(err)
 	sizes := p.listGroupSizes(groupCount)
 	p.keyPackages = make([]*deviceengine.KeyPackage, slices.Max(sizes))
+	p.sizes, p.replacements = sizes, make([]chan *deviceengine.KeyPackage, len(p.keyPackages))
 	p.requireNoError(fixture.RunParallel(ctx, len(p.keyPackages), func(ctx context.Context, index int) error {
 		colleague, err := enrolUser(fmt.Sprint("colleague-", index))
 		if err != nil {
 			return err
 		}
 		p.keyPackages[index], err = creator.ClaimKeyPackage(ctx, colleague.User())
+		if err == nil && flood.replacesLeaves {
+			err = p.claimReplacements(ctx, colleague, index)
+		}
 		return errors.Join(err, colleague.Close())
 	}))
 
@@ -136,15 +176,27 @@ func (p *floodPopulation) createGroup(
 	return group, err
 }
 
-// exhaustQuotas creates groups of groupSize members, and then gives as many groups as it can a backlog.
-func (p *floodPopulation) exhaustQuotas(groupSize int) {
+func (p *floodPopulation) claimReplacements(ctx context.Context, colleague *fixture.Device, index int) error {
+	count := len(slices.DeleteFunc(slices.Clone(p.sizes), func(size int) bool { return size-2 <= index }))
+	p.replacements[index] = make(chan *deviceengine.KeyPackage, count)
+	if err := colleague.UploadKeyPackages(ctx, count); err != nil {
+		return err
+	}
+	return fixture.RunParallel(ctx, count, func(ctx context.Context, _ int) error {
+		keyPackage, err := p.laptop.ClaimKeyPackage(ctx, colleague.User())
+		p.replacements[index] <- keyPackage
+		return err
+	})
+}
+
+func (p *floodPopulation) runFlood() {
 	ctx := p.b.Context()
 	p.requireNoError(setQuota(ctx, p.Cluster, &servicepb.SetQuotaRequest{
 		User: "owner", BytesPerDay: new(uint64(2 * account.DefaultBytesPerDay)),
 		MembershipsPerDay: new(uint64(2 * account.DefaultMembershipsPerDay)),
 	}))
 	var createdCount atomic.Int64
-	for ; groupSize > 0; groupSize /= 2 {
+	for groupSize := p.flood.groupSize; groupSize > 0; groupSize /= 2 {
 		p.requireNoError(fixture.RunParallel(ctx, max(1, 32/groupSize), func(context.Context, int) error {
 			for ; ; createdCount.Add(1) {
 				if _, err := p.createGroup(p.laptop, groupSize-1); errors.Is(err, deviceengine.ErrQuotaExceeded) {
@@ -155,9 +207,56 @@ func (p *floodPopulation) exhaustQuotas(groupSize int) {
 			}
 		}))
 	}
-	sentBytes, err := sendUntilQuota(ctx, p.laptop, p.groups, math.MaxInt)
+	p.b.Logf("the thief created %d groups", createdCount.Load())
+	p.requireNoError(fixture.RunParallel(ctx, len(p.groups), p.floodGroup))
+	if p.flood.hijacksLeaves {
+		p.hijackLeaves()
+	}
+}
+
+func (p *floodPopulation) floodGroup(ctx context.Context, index int) error {
+	if p.flood.replacesLeaves {
+		var change deviceengine.Change
+		for _, keyPackages := range p.replacements[:p.sizes[index]-2] {
+			keyPackage := <-keyPackages
+			change.Add, change.Remove = append(change.Add, keyPackage), append(change.Remove, keyPackage.User)
+		}
+		_, err := p.laptop.Commit(ctx, p.groups[index], change)
+		return err
+	} else if p.flood.computeBacklog == nil {
+		return nil
+	}
+	for message := range slices.Chunk(make([]byte, p.flood.computeBacklog(p.sizes[index])), deviceengine.MaxPlaintextBytes) {
+		if _, err := p.laptop.Send(ctx, p.groups[index], message); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hijackLeaves stops the phone after it has lost its state in every group, and before it has resynced any.
+func (p *floodPopulation) hijackLeaves() {
+	ctx := p.b.Context()
+	secrets, err := p.laptop.ExportSecrets()
+	p.requireNoError(errors.Join(err, p.laptop.Close()))
+	thief, err := stolen.Load(stolen.Config{Secrets: secrets, Caller: p.OpenSession("owner", secrets.DeviceKey), GroupPercent: 100})
 	p.requireNoError(err)
-	p.b.Logf("the thief created %d groups and sent %d MiB", createdCount.Load(), sentBytes>>20)
+	_, err = thief.Perform(ctx, stolen.ActionHijackLeaf)
+	p.requireNoError(err)
+
+	disk, err := store.OpenSQLite(p.phone.StorePath, p.phone.StoreKey)
+	p.requireNoError(err)
+	config := p.BuildConfig("owner", "phone")
+	config.Store, config.Hooks.DisableRefresh = disk, true
+	phone, err := p.StartDevice(ctx, openStoredDevice, config)
+	p.requireNoError(err)
+	for _, group := range p.groups {
+		for state, err := phone.GetGroup(group); !state.NeedsResync; state, err = phone.GetGroup(group) {
+			p.requireNoError(err)
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	p.requireNoError(errors.Join(phone.Close(), disk.Close()))
 }
 
 func (p *floodPopulation) timeRevocation() {

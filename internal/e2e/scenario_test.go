@@ -135,9 +135,11 @@ func (s *scenario) linkDevice(name string, options ...option) *fixture.Device {
 
 func (s *scenario) openDevice(name string, state store.Store, options ...option) *fixture.Device {
 	s.t.Helper()
-	return s.startDevice(func(_ context.Context, config deviceengine.Config) (*deviceengine.Device, error) {
-		return deviceengine.Open(config)
-	}, s.user, name, append(options, func(config *deviceengine.Config) { config.Store = state }))
+	return s.startDevice(openStoredDevice, s.user, name, append(options, func(config *deviceengine.Config) { config.Store = state }))
+}
+
+func openStoredDevice(_ context.Context, config deviceengine.Config) (*deviceengine.Device, error) {
+	return deviceengine.Open(config)
 }
 
 // closeWhenCurrent closes d once it has applied every group's log.

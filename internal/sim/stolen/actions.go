@@ -2,6 +2,7 @@ package stolen
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -141,7 +142,7 @@ func (d *Device) sampleGroups() []*heldGroup {
 	groups := slices.SortedFunc(maps.Values(d.groups), func(a, b *heldGroup) int { return bytes.Compare(a.id[:], b.id[:]) })
 	groups = slices.DeleteFunc(groups, func(group *heldGroup) bool { return group.current == nil })
 	d.random.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
-	return groups[:(len(groups)*targetGroupPercent+99)/100]
+	return groups[:(len(groups)*cmp.Or(d.config.GroupPercent, targetGroupPercent)+99)/100]
 }
 
 func (r *actionRun) uploadKeyPackages(ctx context.Context) error {

@@ -28,6 +28,8 @@ type Caller interface {
 
 // Config describes a stolen device.
 type Config struct {
+	// GroupPercent, if not zero, replaces the percentage of the groups to which a per-group action applies.
+	GroupPercent int
 	// Secrets is the copy of the device's state. The Device takes ownership of it.
 	Secrets *deviceengine.Secrets
 	// OlderSecrets, if set, is an earlier copy. Its keys count as held although the device has deleted them.
