@@ -200,6 +200,7 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 	if t.status != statusNew && t.group.getView().status == statusNew {
 		e.changes = append(e.changes, store.Change{Key: transferPrefix + name})
 	}
+	e.encodeLostTree()
 	if t.mls == nil {
 		e.deleteTree()
 		return append(e.changes, store.Change{Key: statePrefix + name}), nil

@@ -11,8 +11,12 @@ import (
 	"korvel.example/korvel/virtualclient"
 )
 
-// resyncOverheadBytes stands for a resync's GroupInfo and extra round trip.
-const resyncOverheadBytes = 1 << 10
+const (
+	// resyncOverheadBytes stands for a resync's GroupInfo, extra round trip and write to the account.
+	resyncOverheadBytes = 2 << 10
+	// treePatchDivisor relates a pruned tree to the size of a patch that replaces most of its leaves.
+	treePatchDivisor = 4
+)
 
 var errLargeBacklog = errors.New("device: the backlog exceeds the fetch limit")
 
@@ -186,7 +190,7 @@ func (a *refreshAttempt) fetchBacklog(ctx context.Context, afterSequence uint64)
 func (g *group) estimateResyncBytes(ctx context.Context) (byteCount uint32, err error) {
 	err = g.compute(ctx, func(t *transaction) error {
 		pruned, err := t.mls.Tree().MarshalPruned(t.mls.OwnIndex(), t.mls.OwnIndex())
-		byteCount = uint32(len(pruned)) + resyncOverheadBytes
+		byteCount = uint32(len(pruned))/treePatchDivisor + resyncOverheadBytes
 		return err
 	})
 	return byteCount, err

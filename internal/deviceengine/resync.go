@@ -3,6 +3,7 @@ package deviceengine
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -22,19 +23,29 @@ const externalKeyVerifierCount = 16
 // attemptResync submits one external commit that replaces the user's leaf, or adds it after an
 // eviction. It needs only a pruned tree, and does not adopt the result: the device reaches the new
 // epoch by replaying the log or by joining, and both validate the whole tree first.
-func (g *group) attemptResync(ctx context.Context) (result attemptResult, err error) {
+func (g *group) attemptResync(ctx context.Context) (attemptResult, error) {
+	result, err := g.attemptResyncFrom(ctx, g.findResyncBase(ctx))
+	if errors.Is(err, errUnusableBase) {
+		return g.attemptResyncFrom(ctx, resyncBase{})
+	}
+	return result, err
+}
+
+func (g *group) attemptResyncFrom(ctx context.Context, base resyncBase) (result attemptResult, err error) {
 	d := g.device
 	err = d.account.useGeneration(ctx, virtualclient.OperationLeafNode, func(generation generation) error {
 		view := g.getView()
 		request := &korvelv1.GetGroupInfoRequest{Pruned: true, CompressTree: true, Reserve: view.isStale(generation.revocationCount)}
+		request.BaseEpoch, request.BaseTreeHash = base.epoch, base.treeHash
 		response, err := g.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})
 		// A sibling may have refreshed the leaf meanwhile.
 		if err != nil || request.Reserve && !g.getView().isStale(generation.revocationCount) {
 			return err
 		}
 		var prepared *submission
+		reply := response.GetGroupInfo()
 		err = d.config.Shared.limiter.run(ctx, func() (err error) {
-			prepared, err = g.prepareResync(response.GetGroupInfo(), view.getSeenEpoch(response.GetGroupInfo().GetHeadSequence()), generation)
+			prepared, err = g.prepareResync(reply, base, view.getSeenEpoch(reply.GetHeadSequence()), generation)
 			return err
 		})
 		if err == nil {
@@ -48,7 +59,9 @@ func (g *group) attemptResync(ctx context.Context) (result attemptResult, err er
 	return result, backoff.Sleep(ctx, time.Duration(result.conflict.GetRetryAfterMs())*time.Millisecond)
 }
 
-func (g *group) prepareResync(response *korvelv1.GetGroupInfoResponse, seenEpoch uint64, generation generation) (*submission, error) {
+func (g *group) prepareResync(
+	response *korvelv1.GetGroupInfoResponse, base resyncBase, seenEpoch uint64, generation generation,
+) (*submission, error) {
 	d := g.device
 	info, err := mls.ParseGroupInfo(response.GetGroupInfo())
 	if err != nil {
@@ -62,7 +75,7 @@ func (g *group) prepareResync(response *korvelv1.GetGroupInfoResponse, seenEpoch
 	if response.Pruned {
 		parseTree = mls.ParsePrunedTree
 	}
-	encodedTree, err := korvelv1.DecompressBlock(response.Tree, korvelv1.MaxFrameBytes)
+	encodedTree, err := base.decodeTree(response)
 	if err != nil {
 		return nil, fmt.Errorf("%w: tree: %w", errInvalidResponse, err)
 	}

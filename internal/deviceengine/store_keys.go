@@ -20,6 +20,7 @@ const (
 	transferPrefix      = "transfer/"
 	removalPrefix       = "removal/"
 	formerMembersPrefix = "former-members/"
+	lostTreePrefix      = "lost-tree/"
 	inboxPrefix         = "inbox/"
 )
 

@@ -1,5 +1,7 @@
 package refresh
 
+import "slices"
+
 const (
 	// maxCommitFailures is the number of errors after which a refresh stops using the local state.
 	maxCommitFailures = 2
@@ -25,6 +27,9 @@ func (s *Scheduler) planAttempt(l *leaf) StartAttempt {
 	}
 	switch {
 	case l.failureCount >= maxCommitFailures || l.State == StateLost || l.outcome == OutcomeLargeBacklog:
+		attempt.Method = MethodResync
+	case l.State == StateInvited && slices.Contains(s.revokedTags, l.CreatorTag):
+		// Joining at the creation would leave all that the revoked device did since then to replay.
 		attempt.Method = MethodResync
 	case l.State == StateInvited:
 		attempt.Method = MethodJoin

@@ -1082,6 +1082,68 @@ func (x *IdempotentSend) GetExpiryUnixMs() int64 {
 	return 0
 }
 
+// LostTree is the last public tree of a group whose secrets the device has lost.
+type LostTree struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	TreeHash []byte                 `protobuf:"bytes,2,opt,name=tree_hash,json=treeHash,proto3" json:"tree_hash,omitempty"`
+	// The result of treepatch.BuildDictionary.
+	Dictionary    []byte `protobuf:"bytes,3,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostTree) Reset() {
+	*x = LostTree{}
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostTree) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostTree) ProtoMessage() {}
+
+func (x *LostTree) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostTree.ProtoReflect.Descriptor instead.
+func (*LostTree) Descriptor() ([]byte, []int) {
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *LostTree) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LostTree) GetTreeHash() []byte {
+	if x != nil {
+		return x.TreeHash
+	}
+	return nil
+}
+
+func (x *LostTree) GetDictionary() []byte {
+	if x != nil {
+		return x.Dictionary
+	}
+	return nil
+}
+
 var File_internal_deviceengine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
@@ -1198,7 +1260,13 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12$\n" +
-	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMsB5Z3korvel.example/korvel/internal/deviceengine/storepbb\x06proto3"
+	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\"]\n" +
+	"\bLostTree\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\ttree_hash\x18\x02 \x01(\fR\btreeHash\x12\x1e\n" +
+	"\n" +
+	"dictionary\x18\x03 \x01(\fR\n" +
+	"dictionaryB5Z3korvel.example/korvel/internal/deviceengine/storepbb\x06proto3"
 
 var (
 	file_internal_deviceengine_storepb_store_proto_rawDescOnce sync.Once
@@ -1212,7 +1280,7 @@ func file_internal_deviceengine_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_deviceengine_storepb_store_proto_rawDescData
 }
 
-var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_deviceengine_storepb_store_proto_goTypes = []any{
 	(*Account)(nil),          // 0: korvel.device.store.Account
 	(*ReplacedLeaf)(nil),     // 1: korvel.device.store.ReplacedLeaf
@@ -1226,19 +1294,20 @@ var file_internal_deviceengine_storepb_store_proto_goTypes = []any{
 	(*MemberChange)(nil),     // 9: korvel.device.store.MemberChange
 	(*TransferredGroup)(nil), // 10: korvel.device.store.TransferredGroup
 	(*IdempotentSend)(nil),   // 11: korvel.device.store.IdempotentSend
-	nil,                      // 12: korvel.device.store.Account.EpochStartUnixMsEntry
-	nil,                      // 13: korvel.device.store.LastEpochs.MessageKeysEntry
-	nil,                      // 14: korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	(*LostTree)(nil),         // 12: korvel.device.store.LostTree
+	nil,                      // 13: korvel.device.store.Account.EpochStartUnixMsEntry
+	nil,                      // 14: korvel.device.store.LastEpochs.MessageKeysEntry
+	nil,                      // 15: korvel.device.store.TransferredGroup.SeenRemovalsEntry
 }
 var file_internal_deviceengine_storepb_store_proto_depIdxs = []int32{
-	12, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
+	13, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
 	1,  // 1: korvel.device.store.Account.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
 	1,  // 2: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
-	13, // 3: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
+	14, // 3: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
 	7,  // 4: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
 	7,  // 5: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
 	9,  // 6: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
-	14, // 7: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	15, // 7: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1258,7 +1327,7 @@ func file_internal_deviceengine_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_deviceengine_storepb_store_proto_rawDesc), len(file_internal_deviceengine_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

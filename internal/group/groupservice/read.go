@@ -1,6 +1,7 @@
 package groupservice
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/klauspost/compress/snappy"
@@ -8,11 +9,15 @@ import (
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/treepatch"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // headsPerRead bounds the time for which a HeadsRequest delays Apply.
 const headsPerRead = 128
+
+// minPatchedBytesPerMember spares a well-filled tree, whose pruned form is small, the loading of a base tree.
+const minPatchedBytesPerMember = 32
 
 // serveRead confirms leadership first, so that a deposed leader never reports an old head.
 func (c *call) serveRead(request *korvelv1.Request) (*korvelv1.Response, error) {
@@ -31,7 +36,7 @@ func (c *call) serveRead(request *korvelv1.Request) (*korvelv1.Response, error) 
 		return &korvelv1.Response{Body: reply}, c.runRead(func() (err error) { reply.Tree, err = c.getTree(body.GetTree); return err })
 	case *korvelv1.Request_GetGroupInfo:
 		response, err := c.getGroupInfo(body.GetGroupInfo)
-		if err == nil && body.GetGroupInfo.CompressTree {
+		if err == nil && body.GetGroupInfo.CompressTree && !response.IsTreePatch {
 			response.Tree = snappy.Encode(nil, response.Tree)
 		}
 		return &korvelv1.Response{Body: &korvelv1.Response_GroupInfo{GroupInfo: response}}, err
@@ -166,8 +171,28 @@ func (c *call) getGroupInfo(request *korvelv1.GetGroupInfoRequest) (*korvelv1.Ge
 		if err == nil {
 			response.Tree, err = epoch.MarshalPrunedTree(c.caller.User, response.GroupInfo)
 		}
+		if err != nil || len(response.Tree) < minPatchedBytesPerMember*epoch.Public.Tree().MemberCount() {
+			return err
+		}
+		if dictionary := c.findDictionary(request); dictionary != nil {
+			response.IsTreePatch = true
+			response.Tree, err = treepatch.Encode(response.Tree, dictionary)
+		}
 		return err
 	})
+}
+
+// findDictionary returns nil if the base tree of request is unavailable for any reason. The resync then
+// continues with the whole pruned tree.
+func (c *call) findDictionary(request *korvelv1.GetGroupInfoRequest) (dictionary []byte) {
+	checkAccess := func(view *group.View) error { return view.CheckEpochAccess(c.id, c.caller.User, request.BaseEpoch) }
+	if len(request.BaseTreeHash) == 0 || c.readSnapshot(checkAccess) != nil {
+		return nil
+	}
+	if base, err := c.loadEpoch(request.BaseEpoch); err == nil && bytes.Equal(base.Public.Tree().Hash(), request.BaseTreeHash) {
+		dictionary, _ = treepatch.BuildDictionary(base.Public.Tree(), c.caller.User)
+	}
+	return dictionary
 }
 
 func (c *call) readCurrentGroupInfo(response *korvelv1.GetGroupInfoResponse) (epoch uint64, err error) {

@@ -2156,7 +2156,10 @@ type GetGroupInfoRequest struct {
 	// Reserve the epoch. Granted only when the user's leaf is stale.
 	Reserve bool `protobuf:"varint,2,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	// Return the tree as one Snappy block.
-	CompressTree  bool `protobuf:"varint,3,opt,name=compress_tree,json=compressTree,proto3" json:"compress_tree,omitempty"`
+	CompressTree bool `protobuf:"varint,3,opt,name=compress_tree,json=compressTree,proto3" json:"compress_tree,omitempty"`
+	// With pruned: an earlier or the current epoch whose tree the device has, and that tree's hash.
+	BaseEpoch     uint64 `protobuf:"varint,10,opt,name=base_epoch,json=baseEpoch,proto3" json:"base_epoch,omitempty"`
+	BaseTreeHash  []byte `protobuf:"bytes,11,opt,name=base_tree_hash,json=baseTreeHash,proto3" json:"base_tree_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2212,13 +2215,29 @@ func (x *GetGroupInfoRequest) GetCompressTree() bool {
 	return false
 }
 
+func (x *GetGroupInfoRequest) GetBaseEpoch() uint64 {
+	if x != nil {
+		return x.BaseEpoch
+	}
+	return 0
+}
+
+func (x *GetGroupInfoRequest) GetBaseTreeHash() []byte {
+	if x != nil {
+		return x.BaseTreeHash
+	}
+	return nil
+}
+
 type GetGroupInfoResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupInfo     []byte                 `protobuf:"bytes,1,opt,name=group_info,json=groupInfo,proto3" json:"group_info,omitempty"`
-	Tree          []byte                 `protobuf:"bytes,2,opt,name=tree,proto3" json:"tree,omitempty"`
-	Pruned        bool                   `protobuf:"varint,3,opt,name=pruned,proto3" json:"pruned,omitempty"`
-	HeadSequence  uint64                 `protobuf:"varint,4,opt,name=head_sequence,json=headSequence,proto3" json:"head_sequence,omitempty"`
-	ReservedMs    uint32                 `protobuf:"varint,5,opt,name=reserved_ms,json=reservedMs,proto3" json:"reserved_ms,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	GroupInfo    []byte                 `protobuf:"bytes,1,opt,name=group_info,json=groupInfo,proto3" json:"group_info,omitempty"`
+	Tree         []byte                 `protobuf:"bytes,2,opt,name=tree,proto3" json:"tree,omitempty"`
+	Pruned       bool                   `protobuf:"varint,3,opt,name=pruned,proto3" json:"pruned,omitempty"`
+	HeadSequence uint64                 `protobuf:"varint,4,opt,name=head_sequence,json=headSequence,proto3" json:"head_sequence,omitempty"`
+	ReservedMs   uint32                 `protobuf:"varint,5,opt,name=reserved_ms,json=reservedMs,proto3" json:"reserved_ms,omitempty"`
+	// tree is a Zstandard frame. Its dictionary is the tree of base_epoch, pruned for the user's leaf alone.
+	IsTreePatch   bool `protobuf:"varint,10,opt,name=is_tree_patch,json=isTreePatch,proto3" json:"is_tree_patch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2286,6 +2305,13 @@ func (x *GetGroupInfoResponse) GetReservedMs() uint32 {
 		return x.ReservedMs
 	}
 	return 0
+}
+
+func (x *GetGroupInfoResponse) GetIsTreePatch() bool {
+	if x != nil {
+		return x.IsTreePatch
+	}
+	return false
 }
 
 // LeaseRepairRequest asks whether this device, which a malformed commit has locked out, should resync
@@ -2696,11 +2722,15 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x0fGetTreeResponse\x12\x12\n" +
 	"\x04tree\x18\x01 \x01(\fR\x04tree\x12\x1d\n" +
 	"\n" +
-	"group_info\x18\x02 \x01(\fR\tgroupInfo\"l\n" +
+	"group_info\x18\x02 \x01(\fR\tgroupInfo\"\xb1\x01\n" +
 	"\x13GetGroupInfoRequest\x12\x16\n" +
 	"\x06pruned\x18\x01 \x01(\bR\x06pruned\x12\x18\n" +
 	"\areserve\x18\x02 \x01(\bR\areserve\x12#\n" +
-	"\rcompress_tree\x18\x03 \x01(\bR\fcompressTree\"\xa7\x01\n" +
+	"\rcompress_tree\x18\x03 \x01(\bR\fcompressTree\x12\x1d\n" +
+	"\n" +
+	"base_epoch\x18\n" +
+	" \x01(\x04R\tbaseEpoch\x12$\n" +
+	"\x0ebase_tree_hash\x18\v \x01(\fR\fbaseTreeHash\"\xcb\x01\n" +
 	"\x14GetGroupInfoResponse\x12\x1d\n" +
 	"\n" +
 	"group_info\x18\x01 \x01(\fR\tgroupInfo\x12\x12\n" +
@@ -2708,7 +2738,9 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x06pruned\x18\x03 \x01(\bR\x06pruned\x12#\n" +
 	"\rhead_sequence\x18\x04 \x01(\x04R\fheadSequence\x12\x1f\n" +
 	"\vreserved_ms\x18\x05 \x01(\rR\n" +
-	"reservedMs\"\xc1\x02\n" +
+	"reservedMs\x12\"\n" +
+	"\ris_tree_patch\x18\n" +
+	" \x01(\bR\visTreePatch\"\xc1\x02\n" +
 	"\x12LeaseRepairRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\bR\arelease\x12)\n" +

@@ -808,6 +808,12 @@ func (m *GetGroupInfoRequest) CloneVT() *GetGroupInfoRequest {
 	r.Pruned = m.Pruned
 	r.Reserve = m.Reserve
 	r.CompressTree = m.CompressTree
+	r.BaseEpoch = m.BaseEpoch
+	if rhs := m.BaseTreeHash; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.BaseTreeHash = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -827,6 +833,7 @@ func (m *GetGroupInfoResponse) CloneVT() *GetGroupInfoResponse {
 	r.Pruned = m.Pruned
 	r.HeadSequence = m.HeadSequence
 	r.ReservedMs = m.ReservedMs
+	r.IsTreePatch = m.IsTreePatch
 	if rhs := m.GroupInfo; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2738,6 +2745,18 @@ func (m *GetGroupInfoRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.BaseTreeHash) > 0 {
+		i -= len(m.BaseTreeHash)
+		copy(dAtA[i:], m.BaseTreeHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BaseTreeHash)))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if m.BaseEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseEpoch))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.CompressTree {
 		i--
 		if m.CompressTree {
@@ -2800,6 +2819,16 @@ func (m *GetGroupInfoResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsTreePatch {
+		i--
+		if m.IsTreePatch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ReservedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedMs))
@@ -3763,6 +3792,13 @@ func (m *GetGroupInfoRequest) SizeVT() (n int) {
 	if m.CompressTree {
 		n += 2
 	}
+	if m.BaseEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseEpoch))
+	}
+	l = len(m.BaseTreeHash)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3789,6 +3825,9 @@ func (m *GetGroupInfoResponse) SizeVT() (n int) {
 	}
 	if m.ReservedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedMs))
+	}
+	if m.IsTreePatch {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8339,6 +8378,59 @@ func (m *GetGroupInfoRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CompressTree = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseEpoch", wireType)
+			}
+			m.BaseEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseTreeHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BaseTreeHash = append(m.BaseTreeHash[:0], dAtA[iNdEx:postIndex]...)
+			if m.BaseTreeHash == nil {
+				m.BaseTreeHash = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8516,6 +8608,26 @@ func (m *GetGroupInfoResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTreePatch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTreePatch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
