@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -187,4 +188,90 @@ func TestCommitThatAddsAMemberFollowsTheRebuild(t *testing.T) {
 		Add: []*deviceengine.KeyPackage{keyPackage}, Remove: []string{s.colleague.User()},
 	}))
 	s.verifyConvergence(group, s.laptop, invitee)
+}
+
+// withInterception calls the stored function once, for the first attempt that matches, before the SDK sees its response.
+func (s *restoreScenario) withInterception(
+	matches func(transport.Attempt) bool, intercept *atomic.Pointer[func(transport.Attempt)],
+) option {
+	client := s.Dial(transport.Config{Observe: func(attempt transport.Attempt) {
+		if !matches(attempt) {
+			return
+		} else if callback := intercept.Swap(nil); callback != nil {
+			(*callback)(attempt)
+		}
+	}})
+	return func(config *deviceengine.Config) { config.Client = client }
+}
+
+// The phone's request is applied, the laptop follows it and deletes its secrets, and the restore loses both the
+// record and the reply. The phone then transmits the same request again.
+func TestRestoreDoesNotBuildOnARetransmittedJoin(t *testing.T) {
+	for name, join := range map[string]func(*deviceengine.Device, context.Context, deviceengine.GroupID) error{
+		"resync": (*deviceengine.Device).ResyncGroup, "creation": (*deviceengine.Device).CreateGroupWithID,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newRestoreScenario(t)
+			var intercept atomic.Pointer[func(transport.Attempt)]
+			isAccepted := func(attempt transport.Attempt) bool { return attempt.Response.GetCommit().GetSequence() != 0 }
+			phone, group := s.linkDevice("phone", s.withInterception(isAccepted, &intercept)), deviceengine.NewGroupID()
+			if name == "resync" {
+				s.requireNoError(phone.CreateGroupWithID(s.ctx, group))
+			}
+			rollBack := s.createBackup()
+			accepted, resumed, result := make(chan uint64), make(chan struct{}), make(chan error, 1)
+			intercept.Store(new(func(attempt transport.Attempt) {
+				accepted <- attempt.Response.GetCommit().Sequence
+				<-resumed
+				attempt.Response.Body = &korvelv1.Response_Error{Error: &korvelv1.Error{Code: korvelv1.Error_OUTCOME_UNKNOWN}}
+			}))
+			go func() { result <- join(phone.Device, s.ctx, group) }()
+			sequence := <-accepted
+			s.waitForMatch(s.laptop, "the join", func(event deviceengine.Event) bool { return event.Sequence == sequence })
+			s.laptop.Disconnect()
+			rollBack()
+			s.resumeShards(restore.Options{})
+			close(resumed)
+			s.requireNoError(<-result)
+
+			later := s.sendMessages(phone, group, "later", 1)
+			s.laptop.Connect()
+			s.waitForTexts(later, s.laptop)
+		})
+	}
+}
+
+// The restore makes the user evicted again while the phone reads the eviction's messages, which it keeps.
+func TestRestoreThatLosesARejoinLosesNoEscrowedMessage(t *testing.T) {
+	for name, matches := range map[string]func(transport.Attempt) bool{
+		"before the fetch": func(attempt transport.Attempt) bool { return attempt.Response.GetJoin().GetEvictionSequence() != 0 },
+		"before the deposit": func(attempt transport.Attempt) bool {
+			records := attempt.Response.GetFetch().GetRecords()
+			return len(records) > 0 && records[0].Kind == korvelv1.Record_MESSAGE
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newRestoreScenario(t)
+			var intercept atomic.Pointer[func(transport.Attempt)]
+			phone := s.linkDevice("phone", s.withInterception(matches, &intercept))
+			s.createGroups(1)
+			s.requireNoError(phone.SyncGroup(s.ctx, s.groups[0]))
+			phone.Disconnect()
+			s.revokeUntilSealed(s.laptop)
+			escrowed := s.sendMessages(s.colleague, s.groups[0], "escrowed", 2)
+			rollBack := s.createBackup()
+			intercepted, resumed := make(chan struct{}), make(chan struct{})
+			intercept.Store(new(func(transport.Attempt) {
+				close(intercepted)
+				<-resumed
+			}))
+			phone.Connect()
+			<-intercepted
+			rollBack()
+			s.resumeShards(restore.Options{})
+			close(resumed)
+			s.waitForTexts(escrowed, phone)
+			s.verifyConvergence(s.groups[0], phone, s.colleague)
+		})
+	}
 }
