@@ -55,7 +55,11 @@ func (c *checker) checkRestoredLog(g *group) {
 		if restore.Kind != korvelv1.Record_RESTORE {
 			continue
 		}
-		for _, sequence := range g.listMessages(jump.Index+1, uint64(len(g.Records))) {
+		messages := g.listMessages(jump.Index+1, uint64(len(g.Records)))
+		if len(messages) > 0 {
+			c.checkRebuild(g, jump.Index+1, messages[0])
+		}
+		for _, sequence := range messages {
 			if c.isViolated("P9", g.getRecord(sequence).Epoch > restore.Epoch) {
 				c.addViolation("P9", "group %d: record %d is a message of the restored epoch %d",
 					g.Group, sequence, restore.Epoch)
@@ -71,6 +75,20 @@ func (c *checker) checkRestoredLog(g *group) {
 					c.require("P9", containsSequence(c.streams[deviceGroup{device.Index, g.Group}].GetGaps(), jump.Sequence-1),
 						"group %d: device %d reported no loss before sequence %d", g.Group, device.Index, jump.Sequence)
 				}
+			}
+		}
+	}
+}
+
+// checkRebuild checks that no leaf from before the RESTORE record remains at the next message. That covers the
+// offline devices too, which the run does not bring back.
+func (c *checker) checkRebuild(g *group, restoreSequence, messageSequence uint64) {
+	for user, leaves := range g.leavesByUser {
+		for _, leaf := range slices.Backward(leaves) {
+			if leaf.Sequence < messageSequence {
+				c.require("P9", leaf.Removed || leaf.Sequence > restoreSequence,
+					"group %d: user %d still has a restored leaf at message %d", g.Group, user, messageSequence)
+				break
 			}
 		}
 	}

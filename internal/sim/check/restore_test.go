@@ -40,6 +40,7 @@ func buildRestoredHistory() *history.History {
 	log.Records = slices.Insert(log.Records, 3, &history.Record{Kind: korvelv1.Record_RESTORE, Epoch: 1, Digest: 99})
 	log.Jumps = []*history.SequenceJump{{Index: 3, Sequence: restoreSequence}}
 	log.ProbeSequence, log.Leaves[2].Sequence = restoreSequence+2, 5
+	log.Leaves = append(log.Leaves, &history.LeafChange{Sequence: 5, User: 1, Cause: history.LeafChange_ADD})
 	h.Revocations[0].PendingLists = append(h.Revocations[0].PendingLists, &history.PendingList{Time: 300},
 		&history.PendingList{Time: 322, PendingCount: 1, Groups: []uint64{testGroup}}, &history.PendingList{Time: 350})
 	return h
@@ -63,6 +64,7 @@ func TestEachCheckOfARestoreCanFail(t *testing.T) {
 		{"P9", "not written between", func(h *H) { h.Attempts[lostAttempt].Start = 49 }},
 		{"P9", "not written between", func(h *H) { h.Attempts[lostAttempt].Start = 311 }},
 		{"P9", "message of the restored epoch", func(h *H) { h.Logs[0].Records[5].Epoch = 1 }},
+		{"P9", "still has a restored leaf", func(h *H) { h.Logs[0].Leaves = h.Logs[0].Leaves[:3] }},
 		{"P9", "reported no loss", func(h *H) { h.Streams[1].Gaps = nil }},
 		{"P9", "reversed the removal", func(h *H) {
 			h.Attempts = append(h.Attempts, &history.Attempt{
