@@ -76,7 +76,10 @@ func (g *group) fetchPages(
 				return
 			}
 			records := response.GetFetch().GetRecords()
-			if len(records) == 0 || records[0].Sequence <= cursor {
+			if head := response.GetFetch().GetHeadSequence(); head+1 < endSequence && len(records) == 0 {
+				yield(nil, fmt.Errorf("%w: the user's log ends at sequence %d, before %d", errLostJoin, head, endSequence))
+				return
+			} else if len(records) == 0 || records[0].Sequence <= cursor {
 				return
 			}
 			cursor = records[len(records)-1].Sequence
@@ -109,7 +112,7 @@ func (r *exportedKeyReader) getEpoch(number uint64) *exportedEpoch {
 func (r *exportedKeyReader) applyRecord(ctx context.Context, record *korvelv1.Record) error {
 	g, epoch := r.group, r.getEpoch(record.Epoch)
 	if record.Kind == korvelv1.Record_MESSAGE && epoch.messageKeys != nil {
-		if err := r.openEpoch(ctx, record.Epoch, epoch); err != nil && !isUnusable(err) {
+		if err := r.openEpoch(ctx, record.Epoch, epoch); err != nil && !isPermanentlyMissing(err) {
 			return err
 		}
 		epoch.messageKeys = nil
@@ -136,6 +139,8 @@ func (r *exportedKeyReader) applyRecord(ctx context.Context, record *korvelv1.Re
 					r.getEpoch(record.Epoch + 1).public = t.followPublicCommit(epoch.public, record, epoch.proposals)
 				}
 				delete(r.epochs, record.Epoch-korvelv1.MessageEpochWindow)
+			case korvelv1.Record_RESTORE:
+				t.restore = parseRestore(record)
 			default:
 				epoch.proposals = append(epoch.proposals, record.Body)
 			}
@@ -144,6 +149,10 @@ func (r *exportedKeyReader) applyRecord(ctx context.Context, record *korvelv1.Re
 		})
 	})
 }
+
+// isPermanentlyMissing excludes ErrNotMember, which means that a restore has lost the rejoin. The next one
+// gives the user access again.
+func isPermanentlyMissing(err error) bool { return isUnusable(err) && !errors.Is(err, ErrNotMember) }
 
 // downloadDeposits requests the deposits that records need all at once. With a round trip for each epoch,
 // a busy group would advance faster than a phone reads it.
@@ -157,7 +166,7 @@ func (r *exportedKeyReader) downloadDeposits(ctx context.Context, records []*kor
 	return runParallel(ctx, len(numbers), maxParallelCalls, func(ctx context.Context, index int) error {
 		g, number := r.group, numbers[index]
 		deposit, err := g.downloadDeposit(ctx, number)
-		if err != nil && !isUnusable(err) {
+		if err != nil && !isPermanentlyMissing(err) {
 			return err
 		}
 		// A missing or undecryptable deposit makes the epoch's messages a gap.

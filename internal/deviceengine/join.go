@@ -20,6 +20,9 @@ const firstUpdateDelay = time.Minute
 // errUnusableJoin wraps the reason for which a join can never be followed.
 var errUnusableJoin = errors.New("device: the join cannot be followed")
 
+// errLostJoin reports a restore while the device was reading the records before a join.
+var errLostJoin = fmt.Errorf("%w: a restore has lost it", errUnusableJoin)
+
 // markUnusable wraps err, the failure to process join material, with errUnusableJoin if it is final.
 func markUnusable(err error) error {
 	if err == nil || isTransient(err) {
@@ -62,11 +65,12 @@ func (g *group) join(ctx context.Context) error {
 	defer g.schedule()
 	joined, err := g.findUsableJoin(ctx, view)
 	if err == nil {
-		if err := g.readLateMessages(ctx, cmp.Or(joined.evictionSequence, joined.sequence)); err != nil {
-			return err
-		} else if err := g.readEvictedPeriod(ctx, joined.evictionSequence, joined.sequence); err != nil {
-			return err
-		}
+		err = g.readLateMessages(ctx, cmp.Or(joined.evictionSequence, joined.sequence))
+	}
+	if err == nil {
+		err = g.readEvictedPeriod(ctx, joined.evictionSequence, joined.sequence)
+	}
+	if err == nil {
 		return g.update(func(t *transaction) error { return t.adoptJoin(joined) })
 	} else if !isUnusable(err) {
 		return err
@@ -314,6 +318,17 @@ func (d *Device) CreateGroup(ctx context.Context) (GroupID, error) {
 func (d *Device) CreateGroupWithID(ctx context.Context, id GroupID) error {
 	g := d.acquireGroup(id)
 	defer g.release()
+	if err := g.submitCreation(ctx); err != nil {
+		return err
+	} else if view := g.getView(); isLaterIncarnation(view.sequence, view.credentialEpoch) {
+		// A restore may have lost an earlier copy of the request, whose secrets a sibling has used and deleted.
+		return d.ResyncGroup(ctx, id)
+	}
+	return nil
+}
+
+func (g *group) submitCreation(ctx context.Context) error {
+	d, id := g.device, g.id
 	if err := g.joinMutex.lock(ctx); err != nil {
 		return err
 	}

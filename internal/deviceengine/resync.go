@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -91,7 +90,9 @@ func (g *group) prepareResync(
 	if err != nil {
 		return nil, err
 	}
-	prepared := newCommitSubmission(committed, math.MaxUint64, generation)
+	// This cursor asks for no records, and lets the service refuse a copy that arrives after a restore.
+	cursor := korvelv1.ComputeIncarnationStart(korvelv1.GetIncarnation(response.HeadSequence)+1) - 1
+	prepared := newCommitSubmission(committed, cursor, generation)
 	prepared.baseSequence = response.HeadSequence
 	return prepared, nil
 }

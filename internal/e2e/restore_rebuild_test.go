@@ -204,40 +204,51 @@ func (s *restoreScenario) withInterception(
 	return func(config *deviceengine.Config) { config.Client = client }
 }
 
+func isAcceptedCommit(attempt transport.Attempt) bool { return attempt.Response.GetCommit().GetSequence() != 0 }
+
 // The phone's request is applied, the laptop follows it and deletes its secrets, and the restore loses both the
 // record and the reply. The phone then transmits the same request again.
-func TestRestoreDoesNotBuildOnARetransmittedJoin(t *testing.T) {
-	for name, join := range map[string]func(*deviceengine.Device, context.Context, deviceengine.GroupID) error{
-		"resync": (*deviceengine.Device).ResyncGroup, "creation": (*deviceengine.Device).CreateGroupWithID,
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newRestoreScenario(t)
-			var intercept atomic.Pointer[func(transport.Attempt)]
-			isAccepted := func(attempt transport.Attempt) bool { return attempt.Response.GetCommit().GetSequence() != 0 }
-			phone, group := s.linkDevice("phone", s.withInterception(isAccepted, &intercept)), deviceengine.NewGroupID()
-			if name == "resync" {
-				s.requireNoError(phone.CreateGroupWithID(s.ctx, group))
-			}
-			rollBack := s.createBackup()
-			accepted, resumed, result := make(chan uint64), make(chan struct{}), make(chan error, 1)
-			intercept.Store(new(func(attempt transport.Attempt) {
-				accepted <- attempt.Response.GetCommit().Sequence
-				<-resumed
-				attempt.Response.Body = &korvelv1.Response_Error{Error: &korvelv1.Error{Code: korvelv1.Error_OUTCOME_UNKNOWN}}
-			}))
-			go func() { result <- join(phone.Device, s.ctx, group) }()
-			sequence := <-accepted
-			s.waitForMatch(s.laptop, "the join", func(event deviceengine.Event) bool { return event.Sequence == sequence })
-			s.laptop.Disconnect()
-			rollBack()
-			s.resumeShards(restore.Options{})
-			close(resumed)
-			s.requireNoError(<-result)
+func TestSiblingReadsAGroupWhoseCreationIsRetransmittedAfterARestore(t *testing.T) {
+	s := newRestoreScenario(t)
+	var intercept atomic.Pointer[func(transport.Attempt)]
+	phone, group := s.linkDevice("phone", s.withInterception(isAcceptedCommit, &intercept)), deviceengine.NewGroupID()
+	rollBack := s.createBackup()
+	resumed, result := make(chan struct{}), make(chan error, 1)
+	intercept.Store(new(func(attempt transport.Attempt) {
+		<-resumed
+		attempt.Response.Body = &korvelv1.Response_Error{Error: &korvelv1.Error{Code: korvelv1.Error_OUTCOME_UNKNOWN}}
+	}))
+	go func() { result <- phone.CreateGroupWithID(s.ctx, group) }()
+	s.waitForKind(s.laptop, group, deviceengine.EventJoined)
+	s.laptop.Disconnect()
+	rollBack()
+	s.resumeShards(restore.Options{})
+	close(resumed)
+	s.requireNoError(<-result)
 
-			later := s.sendMessages(phone, group, "later", 1)
-			s.laptop.Connect()
-			s.waitForTexts(later, s.laptop)
-		})
+	later := s.sendMessages(phone, group, "later", 1)
+	s.laptop.Connect()
+	s.waitForTexts(later, s.laptop)
+}
+
+// A sibling that had followed the lost copy could not follow it again, and the rebuild would count it as a join.
+func TestResyncThatIsRetransmittedAfterARestoreConflicts(t *testing.T) {
+	s := newRestoreScenario(t)
+	var intercept atomic.Pointer[func(transport.Attempt)]
+	phone := s.linkDevice("phone", s.withInterception(isAcceptedCommit, &intercept))
+	group, err := phone.CreateGroup(s.ctx)
+	s.requireNoError(err)
+	s.laptop.Disconnect()
+	rollBack, requests := s.createBackup(), make(chan *korvelv1.Request, 1)
+	intercept.Store(new(func(attempt transport.Attempt) { requests <- attempt.Request.CloneVT() }))
+	s.requireNoError(phone.ResyncGroup(s.ctx, group))
+	phone.Disconnect()
+	rollBack()
+	s.resumeShards(restore.Options{})
+
+	response, err := s.OpenSession(s.user, phone.PrivateKey()).Call(s.ctx, <-requests)
+	if response.GetCommit().GetConflict() == nil {
+		t.Fatalf("the retransmission returned %v and error %v, expected a conflict", response, err)
 	}
 }
 
