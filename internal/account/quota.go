@@ -17,9 +17,11 @@ const (
 )
 
 const (
-	// CreationCost is the number of memberships charged for a new group. It bounds the number of groups
+	// slotLimitDivisor is the number of memberships charged for a new group. It bounds the number of groups
 	// that a thief adds to a revocation, as the quota itself bounds their sizes.
-	CreationCost = 10
+	CreationCost = 20
+	// slotLimitDivisor derives servicepb.Inviter.SlotLimit from the quota of memberships.
+	slotLimitDivisor = 10
 
 	quotaPeriod = 24 * time.Hour
 	// maxLeaderClockSkew is the step back of the commands' clock up to which a bucket keeps its content.

@@ -30,7 +30,7 @@ type handshakeCall struct {
 	removals        []*grouppb.Removal
 	appliedSequence uint64
 	// These are from the group's row.
-	lastRemovalSequence, lastRejoinSequence uint64
+	lastRemovalSequence, lastRejoinSequence, restoreSequence uint64
 
 	// ordinaryTurn is set once the request has waited in the ordinary class.
 	ordinaryTurn *group.Turn
@@ -62,6 +62,7 @@ func (c *handshakeCall) copyRows(view *group.View) error {
 	row := view.GetGroup(c.id)
 	c.epoch, c.memberCount, c.staleLeafCount = row.GetEpoch(), int(row.GetMemberCount()), int(row.GetStaleLeafCount())
 	c.lastRemovalSequence, c.lastRejoinSequence = row.GetLastRemovalSequence(), row.GetLastRejoinSequence()
+	c.restoreSequence = row.GetRebuild().GetRestoreSequence()
 	c.isSenderStale = view.HasStaleLeaf(c.id, row, c.caller.User)
 	if c.member = view.GetMember(c.id, c.caller.User); c.epoch == c.handshake.Epoch {
 		c.removals = view.ListRemovals(c.id, row)
@@ -82,7 +83,7 @@ func (c *handshakeCall) readGroup() error {
 
 func (c *handshakeCall) checkRows() error {
 	switch {
-	case c.member != nil && c.handshake.Epoch < c.epoch:
+	case c.member != nil && (c.handshake.Epoch < c.epoch || c.isJoinFromLostHistory()):
 		return group.ErrConflict
 	case c.member == nil || c.member.State == korvelv1.Membership_REMOVED:
 		return group.NewNotMemberError(c.id, c.caller.User)

@@ -32,6 +32,12 @@ func (s *service) executeRestoreStep(
 	return answer, err
 }
 
+// isJoinFromLostHistory reports an external commit that was built before the restore. The restore may have lost
+// an applied copy, whose secrets the sender's siblings have used and deleted.
+func (c *handshakeCall) isJoinFromLostHistory() bool {
+	return c.afterSequence != 0 && c.afterSequence < c.restoreSequence && c.handshake.IsExternal()
+}
+
 // finishRebuild proposes to evict the members whom the caller has given no Welcome, so that escrow covers
 // them (P7). It then answers REBUILD_REQUIRED until a commit has done so.
 func (c *call) finishRebuild(restoreSequence uint64) error {
