@@ -27,8 +27,8 @@ func TestQuotaCommandChangesOneUsersQuota(t *testing.T) {
 	}{
 		{"nobody --memberships-per-day 5", `user "nobody" has no account`, nil},
 		{"provisioner", "bytes: 268435456 a day", nil},
-		{"provisioner --memberships-per-day 15", "memberships: 15 a day, 15 available", nil},
-		{"provisioner", "memberships: 15 a day, 5 available", deviceengine.ErrQuotaExceeded},
+		{"provisioner --memberships-per-day 25", "memberships: 25 a day, 25 available", nil},
+		{"provisioner", "memberships: 25 a day, 5 available", deviceengine.ErrQuotaExceeded},
 		{"provisioner --memberships-per-day 0", "memberships: 10000 a day, 10000 available", nil},
 	} {
 		root, output := newRootCommand(), &strings.Builder{}

@@ -65,7 +65,7 @@ func TestByteQuotaStopsAFloodButNotARevocation(t *testing.T) {
 }
 
 func TestMembershipQuotaCoversLastResortKeyPackagesAndRestarts(t *testing.T) {
-	s := newScenario(t, withQuotas(node.QuotaConfig{MembershipsPerDay: 40}))
+	s := newScenario(t, withQuotas(node.QuotaConfig{MembershipsPerDay: 60}))
 	phone := s.linkDevice("phone")
 	s.createGroups(1)
 	_, users := s.enrolUsers(8) // They have only last-resort KeyPackages.

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -204,7 +203,9 @@ func (s *restoreScenario) withInterception(
 	return func(config *deviceengine.Config) { config.Client = client }
 }
 
-func isAcceptedCommit(attempt transport.Attempt) bool { return attempt.Response.GetCommit().GetSequence() != 0 }
+func isAcceptedCommit(attempt transport.Attempt) bool {
+	return attempt.Response.GetCommit().GetSequence() != 0
+}
 
 // The phone's request is applied, the laptop follows it and deletes its secrets, and the restore loses both the
 // record and the reply. The phone then transmits the same request again.
