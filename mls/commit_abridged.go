@@ -58,6 +58,7 @@ func AbridgeCommit(commit *Message, recipients []NodeIndex, signature []byte) (_
 	if err != nil {
 		return nil, nil, err
 	}
+	buffer := make([]byte, 0, commit.Public.Commit.estimateSize()+4*len(recipients)-leafSizeHint)
 	for index, node := range commit.Public.Commit.Path.Nodes {
 		kept, d := &abridged.Commit.Path.Nodes[index].EncryptedPathSecrets, wire.Decoder{Input: node.EncryptedPathSecrets}
 		for ; len(d.Input) > 0 && len(recipients) > 0; recipients = recipients[1:] {
@@ -65,7 +66,8 @@ func AbridgeCommit(commit *Message, recipients []NodeIndex, signature []byte) (_
 			readHPKECiphertext(&d)
 			encoded := remaining[:len(remaining)-len(d.Input)]
 			if leaf, isLeaf := recipients[0].GetLeaf(); isLeaf {
-				leafCiphertexts = append(leafCiphertexts, append(wire.AppendUint32(nil, leaf), encoded...))
+				buffer = append(wire.AppendUint32(buffer, leaf), encoded...)
+				leafCiphertexts, buffer = append(leafCiphertexts, slices.Clip(buffer)), buffer[len(buffer):]
 			} else {
 				*kept = append(*kept, encoded...)
 			}

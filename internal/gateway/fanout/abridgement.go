@@ -63,6 +63,31 @@ func (c *abridgedCommit) isUsableBy(s *Subscriber) bool {
 	return c != nil && s.AcceptsAbridgedCommits && s.User != c.author && !slices.Contains(c.removedUsers, s.User)
 }
 
+// selectUsers returns a copy of c that retains only the ciphertexts for userHashes, which is sorted.
+func (c *abridgedCommit) selectUsers(userHashes []uint32) *abridgedCommit {
+	selected := *c
+	selected.leafUsers, selected.leafCiphertexts = nil, nil
+	for index, leafUser := range c.leafUsers {
+		if _, found := slices.BinarySearch(userHashes, leafUser); found {
+			selected.leafUsers = append(selected.leafUsers, leafUser)
+			selected.leafCiphertexts = append(selected.leafCiphertexts, slices.Clone(c.leafCiphertexts[index]))
+		}
+	}
+	return &selected
+}
+
+// estimateMemoryBytes is zero for a nil c.
+func (c *abridgedCommit) estimateMemoryBytes() (byteCount int) {
+	const ciphertextOverheadBytes = 32
+	if c == nil {
+		return 0
+	}
+	for _, ciphertext := range c.leafCiphertexts {
+		byteCount += len(ciphertext) + ciphertextOverheadBytes
+	}
+	return byteCount + len(c.record) + updateOverheadBytes
+}
+
 // abridgedPush collects the recipients of an abridged commit on one connection.
 type abridgedPush struct {
 	sessionIDs, leafCiphertexts []byte
@@ -74,9 +99,8 @@ var abridgedPushPool = sync.Pool{New: func() any { return &abridgedPush{} }}
 
 func (p *abridgedPush) addRecipient(s *Subscriber, commit *abridgedCommit) {
 	p.sessionIDs = appendSessionID(p.sessionIDs, s)
-	userHash := servicepb.HashUser(s.User)
 	for index, leafUser := range commit.leafUsers {
-		if leafUser == userHash {
+		if leafUser == s.userHash {
 			p.leafCiphertexts = wirefield.AppendMessage(p.leafCiphertexts, fieldLeafCiphertexts, commit.leafCiphertexts[index], nil)
 		}
 	}
@@ -93,4 +117,15 @@ func (p *abridgedPush) encodeUpdate(pushed *update) []byte {
 func (p *abridgedPush) releaseBuffers() {
 	p.sessionIDs, p.leafCiphertexts = p.sessionIDs[:0], p.leafCiphertexts[:0]
 	abridgedPushPool.Put(p)
+}
+
+// listMemberHashes returns the sorted servicepb.HashUser of each member of g.
+func (h *Hub) listMemberHashes(g *group) []uint32 {
+	members := h.index.listMembers(g)
+	hashes := make([]uint32, len(members))
+	for index := range members {
+		hashes[index] = h.index.getUser(&members[index]).nameHash
+	}
+	slices.Sort(hashes)
+	return hashes
 }

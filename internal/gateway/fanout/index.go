@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"korvel.example/korvel/internal/servicepb"
 )
 
 // membershipIndex relates the followed users and their groups. A gateway has millions of groups and
@@ -48,6 +50,7 @@ type member struct {
 // user is a followed user.
 type user struct {
 	name       string
+	nameHash   uint32
 	slot       uint32
 	groupSlots []uint32
 	// subscribers are the sessions that are pushed records.
@@ -87,7 +90,7 @@ func (x *membershipIndex) deleteGroup(g *group) {
 func (x *membershipIndex) getOrAddUser(name string) *user {
 	u := x.usersByName[name]
 	if u == nil {
-		u = &user{name: name, slot: x.users.allocateSlot()}
+		u = &user{name: name, nameHash: servicepb.HashUser(name), slot: x.users.allocateSlot()}
 		x.usersByName[name], *x.users.getElement(u.slot) = u, u
 	}
 	return u

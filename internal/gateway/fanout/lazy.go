@@ -17,6 +17,8 @@ const (
 	activeDuration = 2 * time.Second
 	// A held commit is due at a random time in this range, which spreads a revocation's pushes.
 	minHoldDuration, maxHoldDuration = 3 * time.Second, 25 * time.Second
+	// A released commit waits up to releaseDelay for a write that its connection makes anyway.
+	releaseDelay = maxLiveAge * 3 / 4
 	// maxHeldCount bounds the commits that precede a group's next message.
 	maxHeldCount = 16
 	// In each maintenanceInterval, due commits add at most minReleaseBytes and this part of the bytes of the
@@ -107,6 +109,9 @@ func (h *Hub) holdCommit(g *group, next *update, author string, now time.Duratio
 	})
 	if l.byteCount > h.config.CacheBytes {
 		next = &update{id: next.id, after: next.after, head: next.head}
+	} else if next.abridged != nil { // A session that needs the complete commit gets it from the record cache.
+		next = new(*next)
+		next.encoded, next.record, next.abridged = nil, nil, next.abridged.selectUsers(h.listMemberHashes(g))
 	}
 	l.holdCount, l.byteCount = l.holdCount+1, l.byteCount+next.estimateMemoryBytes()
 	held := l.held[g]
@@ -175,23 +180,17 @@ func (h *Hub) releaseDueCommits(now time.Duration) {
 	}
 }
 
-// releaseCommits moves held to the connections' backlogs, which yield to new records.
+// releaseCommits queues held for the members who lack it.
 func (h *Hub) releaseCommits(g *group, held *heldCommits, now time.Duration) (byteCount int64) {
 	members := h.index.listMembers(g)
 	for index := range members {
 		h.stageLazyMember(&members[index], held)
 	}
-	for _, released := range held.updates {
-		byteCount += int64(released.estimatePushBytes()) * int64(len(h.stagedQueues))
-		if released.encoded != nil {
-			h.cache.addUpdate(new(*released), now) // The expiry of the original's entry does not remove a copy.
-		}
-	}
 	h.takeStaged(func(q *Queue) {
-		byteCount += int64(len(q.staged) * updateOverheadBytes) // Each session costs CPU, even with a shared copy.
-		for _, s := range q.staged {
-			q.pushRange(g.id, missedRange{subscriber: s, after: held.after, last: g.head}, now)
+		for _, released := range held.updates { // Each session costs CPU, even with a shared copy.
+			byteCount += int64(released.estimatePushBytes() + len(q.staged)*updateOverheadBytes)
 		}
+		q.pushUpdates(q.staged, held.updates, now, releaseDelay)
 	})
 	h.endHold(g)
 	return byteCount

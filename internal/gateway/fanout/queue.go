@@ -100,7 +100,7 @@ func (q *Queue) isBehind() bool {
 }
 
 // pushUpdates queues each of updates for each of subscribers.
-func (q *Queue) pushUpdates(subscribers []*Subscriber, updates []*update, now time.Duration) {
+func (q *Queue) pushUpdates(subscribers []*Subscriber, updates []*update, now, minDelay time.Duration) {
 	q.mutex.Lock()
 	if q.isClosed || len(updates) == 0 {
 		q.mutex.Unlock()
@@ -116,7 +116,7 @@ func (q *Queue) pushUpdates(subscribers []*Subscriber, updates []*update, now ti
 	}
 	delay := q.selectDelay(updates[len(updates)-1], now)
 	q.mutex.Unlock()
-	q.connection.ScheduleWrite(now, delay)
+	q.connection.ScheduleWrite(now, max(delay, minDelay))
 }
 
 func (q *Queue) deferExcessPushes(now time.Duration) {
@@ -146,7 +146,7 @@ func (s *Subscriber) prefersNotification(pushed *update) bool {
 		return false
 	}
 	return s.queue.subscriberCount.Load() == 1 && (s.NotificationsOnly || s.Session.IsRefreshing() &&
-		(pushed.isBulkFor(s) || slices.Contains(pushed.refreshedUsers, s.User)))
+		(len(pushed.encoded) > maxLiveRecordBytes && !pushed.isLiveFor(s) || slices.Contains(pushed.refreshedUsers, s.User)))
 }
 
 func (q *Queue) addAccountUpdate(s *Subscriber, added *korvelv1.AccountUpdate, encoded []byte) {
@@ -230,10 +230,8 @@ func (q *Queue) drainLivePushes(now time.Duration) {
 func (q *Queue) appendLiveUpdate(pushes []livePush, now time.Duration) {
 	pushed := pushes[0].update
 	for _, push := range pushes {
-		s := push.subscriber
-		isLive := pushed.encoded != nil && !pushed.isBulkFor(s)
-		switch {
-		case !isLive || !s.Session.IsServable(now) || !pushed.isImmediate && q.hasEarlierRange(s, pushed): // P6
+		switch s := push.subscriber; {
+		case !pushed.isLiveFor(s) || !s.Session.IsServable(now) || !pushed.isImmediate && q.hasEarlierRange(s, pushed): // P6
 			q.deferPush(push)
 		case s.prefersNotification(pushed):
 			q.appendNotification(s, pushed.id, pushed.head)

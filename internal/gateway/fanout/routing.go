@@ -102,7 +102,7 @@ func (h *Hub) stageSubscriber(s *Subscriber) {
 
 func (h *Hub) pushToStaged(now time.Duration, updates ...*update) {
 	h.batching.pushCount.Add(int64(len(h.stagedQueues)))
-	h.takeStaged(func(q *Queue) { q.pushUpdates(q.staged, updates, now) })
+	h.takeStaged(func(q *Queue) { q.pushUpdates(q.staged, updates, now, 0) })
 }
 
 // takeStaged visits the queues with staged subscribers, and then unstages those.
@@ -161,7 +161,7 @@ func (h *Hub) pushToAvailableMember(g *group, request *servicepb.MemberPushReque
 		h.pushHeldCommitsToUser(g, u, now)
 		s := u.subscribers[index]
 		selected := &update{id: g.id, after: g.head, head: g.head, isImmediate: true, encoded: wirefield.EncodeMessage(request.Update)}
-		s.queue.pushUpdates([]*Subscriber{s}, []*update{selected}, now)
+		s.queue.pushUpdates([]*Subscriber{s}, []*update{selected}, now, 0)
 		return u.name
 	}
 	return ""

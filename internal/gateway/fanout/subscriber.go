@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -34,6 +35,7 @@ type Subscriber struct {
 	Identity
 	queue        *Queue
 	serialNumber uint64
+	userHash     uint32
 	isClosed     atomic.Bool
 	isRedirected atomic.Bool
 	queryCount   atomic.Int32
@@ -57,7 +59,7 @@ type Cursor struct {
 // NewSubscriber returns a subscriber whose pushes go to q. The caller must close it.
 func (q *Queue) NewSubscriber(identity Identity) *Subscriber {
 	q.subscriberCount.Add(1)
-	return &Subscriber{Identity: identity, queue: q, serialNumber: q.hub.serialNumber.Add(1)}
+	return &Subscriber{Identity: identity, queue: q, serialNumber: q.hub.serialNumber.Add(1), userHash: servicepb.HashUser(identity.User)}
 }
 
 // Close ends the subscriptions of s.

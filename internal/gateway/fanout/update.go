@@ -27,7 +27,7 @@ type update struct {
 	isImmediate bool
 	// refreshedUsers is GroupEvent.refreshed_users.
 	refreshedUsers []string
-	// encoded is nil if the gateway lacks the records. record is its suffix.
+	// encoded is nil if the gateway lacks the complete records. record is its suffix.
 	encoded, record []byte
 	// abridged is nil unless the record is a commit that has an abridged form.
 	abridged *abridgedCommit
@@ -43,17 +43,16 @@ func (u *update) estimatePushBytes() int {
 	return len(u.encoded)
 }
 
-// estimateMemoryBytes counts the parts of an abridged commit as a second copy.
 func (u *update) estimateMemoryBytes() int {
-	if u.abridged != nil {
-		return 2*len(u.encoded) + updateOverheadBytes
-	}
-	return len(u.encoded) + updateOverheadBytes
+	return len(u.encoded) + u.abridged.estimateMemoryBytes() + updateOverheadBytes
 }
 
-// isBulkFor reports whether the push of u to s is too large for anything but spare bandwidth.
-func (u *update) isBulkFor(s *Subscriber) bool {
-	return len(u.encoded) > maxLiveRecordBytes && (!u.abridged.isUsableBy(s) || u.estimatePushBytes() > maxLiveRecordBytes)
+// isLiveFor is false if u lacks the form that s needs, or if that is too large for anything but spare bandwidth.
+func (u *update) isLiveFor(s *Subscriber) bool {
+	if u.abridged.isUsableBy(s) {
+		return len(u.abridged.record) <= maxLiveRecordBytes
+	}
+	return u.encoded != nil && len(u.encoded) <= maxLiveRecordBytes
 }
 
 // newRecordUpdate returns the update of the encoded record at sequence.
