@@ -734,6 +734,9 @@ type Request struct {
 	GroupId []byte `protobuf:"bytes,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// If not zero, the service does not start the request later than this after receiving it.
 	TimeoutMs uint32 `protobuf:"varint,63,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// The request continues a write that its group has refused because of another member's. A few such requests
+	// of each session skip the gateway's queues, in which they would lose their epoch again.
+	FollowsConflict bool `protobuf:"varint,62,opt,name=follows_conflict,json=followsConflict,proto3" json:"follows_conflict,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_Send
@@ -831,6 +834,13 @@ func (x *Request) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *Request) GetFollowsConflict() bool {
+	if x != nil {
+		return x.FollowsConflict
+	}
+	return false
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -1814,14 +1824,15 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\x12%\n" +
 	"\x0ehome_addresses\x18\f \x03(\tR\rhomeAddresses\"\x15\n" +
 	"\x13CloseSessionRequest\"\r\n" +
-	"\vPingRequest\"\xf7\x12\n" +
+	"\vPingRequest\"\xa2\x13\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\rR\tsessionId\x12\x19\n" +
 	"\bgroup_id\x18\x03 \x01(\fR\agroupId\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18? \x01(\rR\ttimeoutMs\x12,\n" +
+	"timeout_ms\x18? \x01(\rR\ttimeoutMs\x12)\n" +
+	"\x10follows_conflict\x18> \x01(\bR\x0ffollowsConflict\x12,\n" +
 	"\x04send\x18\x04 \x01(\v2\x16.korvel.v1.SendRequestH\x00R\x04send\x122\n" +
 	"\x06commit\x18\x05 \x01(\v2\x18.korvel.v1.CommitRequestH\x00R\x06commit\x12D\n" +
 	"\fauthenticate\x18\x06 \x01(\v2\x1e.korvel.v1.AuthenticateRequestH\x00R\fauthenticate\x12E\n" +

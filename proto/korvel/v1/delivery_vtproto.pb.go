@@ -311,6 +311,7 @@ func (m *Request) CloneVT() *Request {
 	r.Id = m.Id
 	r.SessionId = m.SessionId
 	r.TimeoutMs = m.TimeoutMs
+	r.FollowsConflict = m.FollowsConflict
 	if rhs := m.GroupId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1556,6 +1557,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.FollowsConflict {
+		i--
+		if m.FollowsConflict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.GroupId) > 0 {
 		i -= len(m.GroupId)
@@ -3011,6 +3024,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.FollowsConflict {
+		n += 3
 	}
 	if m.TimeoutMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
@@ -6748,6 +6764,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Request_GetEscrow{GetEscrow: v}
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsConflict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsConflict = bool(v != 0)
 		case 63:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutMs", wireType)
