@@ -22,6 +22,8 @@ type Handshake struct {
 	request     *korvelv1.CommitRequest
 	// newLeaf is nil for a commit without a path.
 	newLeaf *mls.LeafNode
+	// isCertified is set once the credential of newLeaf is known to be valid and of User.
+	isCertified bool
 }
 
 func parseHandshake(id ID, user, field string, encoded []byte, maxBytes int) (*Handshake, error) {
@@ -128,8 +130,11 @@ func (a *Admitter) IsRefresh(h *Handshake, currentCount uint64) bool {
 	if h.GetClaimedCount() <= currentCount {
 		return false
 	}
-	verified, err := a.issuerKeys.VerifyLeaf(h.newLeaf.Credential.Identity, h.newLeaf.SignatureKey)
-	return err == nil && verified.User == h.User
+	if !h.isCertified {
+		verified, err := a.issuerKeys.VerifyLeaf(h.newLeaf.Credential.Identity, h.newLeaf.SignatureKey)
+		h.isCertified = err == nil && verified.User == h.User
+	}
+	return h.isCertified
 }
 
 // AdmitCommit validates a commit of epoch. It may refer to the proposals of removals and to held

@@ -23,7 +23,7 @@ func (q *commitQueue) startCollection(next *waiter, now time.Time) {
 	for _, w := range candidates {
 		w.requestProposal()
 	}
-	q.collectionEnd, q.expectedCount = now.Add(q.backlog+computeReservationTerm(q.memberCount, 0)), next.StaleLeafCount
+	q.collectionEnd, q.expectedCount = now.Add(computeReservationTerm(q.memberCount, 0)), next.StaleLeafCount
 	q.version++
 	if q.findFirst(func(w *waiter) bool { return w.Proposal != nil }) != nil {
 		q.limitCollection(now)
@@ -58,7 +58,7 @@ func (q *commitQueue) limitCollection(now time.Time) {
 			duration = max(duration, baseCollectionTime<<min(w.collectionCount-1, maxCollectionDoublings))
 		}
 	}
-	if end := now.Add(q.backlog + duration); end.Before(q.collectionEnd) {
+	if end := now.Add(duration); end.Before(q.collectionEnd) {
 		q.collectionEnd = end
 		q.version++
 	}

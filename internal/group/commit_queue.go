@@ -20,7 +20,7 @@ type commitQueue struct {
 	collectionEnd time.Time
 	// expectedCount is the number of proposals for which a collection waits, even if their users are not queued.
 	expectedCount int
-	// backlog is that of the latest arrival.
+	// backlog is added to collectionEnd and to each turn.
 	backlog time.Duration
 }
 
@@ -92,7 +92,7 @@ func (q *commitQueue) enter(arrival Arrival, now time.Time) bool {
 	if arrival.Proposal == nil {
 		arrival.Proposal = w.Proposal
 	}
-	w.Arrival, q.backlog = arrival, arrival.Backlog
+	w.Arrival = arrival
 	w.requestCount++
 	if q.isCollecting() {
 		q.joinCollection(w, now)
@@ -112,7 +112,7 @@ func (q *commitQueue) poll(user string, now time.Time) Turn {
 	case q.holder == nil && w.owesProposal:
 		return Turn{SubmitProposal: true}
 	case q.holder == nil:
-		return Turn{PollAt: q.collectionEnd}
+		return Turn{PollAt: q.collectionEnd.Add(q.backlog)}
 	case w == q.holder && !w.isDelegating():
 		return Turn{ReservedFor: w.deadline.Sub(now), Proposals: q.handOverProposals(w)}
 	case w == q.holder && w.isInvitationDue:
@@ -147,7 +147,7 @@ func (q *commitQueue) advance(now time.Time) {
 		q.startCollection(next, now)
 	}
 	if q.isCollecting() {
-		if now.Before(q.collectionEnd) && q.lacksProposals() {
+		if now.Before(q.collectionEnd.Add(q.backlog)) && q.lacksProposals() {
 			return
 		}
 		next = q.finishCollection(next)

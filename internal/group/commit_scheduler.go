@@ -38,9 +38,6 @@ type Arrival struct {
 	IsResync bool
 	// StaleLeafCount is the group's. It is set for a delegation, which waits for the other stale leaves' proposals.
 	StaleLeafCount int
-	// Backlog estimates the delay in the leader's queues. It lengthens the request's turns and collections, because
-	// each that expires causes more requests.
-	Backlog time.Duration
 }
 
 // Turn tells a waiting request what to do. The zero value means that it should retry by itself.
@@ -110,6 +107,10 @@ func (s *CommitScheduler) Enter(arrival Arrival, memberCount int, now time.Time)
 	q.memberCount = memberCount
 	return q.enter(arrival, now)
 }
+
+// SetBacklog takes the time for which refreshes now wait for validation. A collection lasts that much longer,
+// so that it includes the proposals which reached the leader in time.
+func (s *CommitScheduler) SetBacklog(backlog time.Duration) { s.queues[ClassRefresh].backlog = backlog }
 
 // Poll returns the turn of a request that has entered. It is zero once the user has left the queue.
 func (s *CommitScheduler) Poll(arrival Arrival, now time.Time) Turn {

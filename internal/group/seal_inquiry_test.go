@@ -12,7 +12,7 @@ func TestInquiryCoversOneRefreshingUserUntilAnEviction(t *testing.T) {
 	users := []string{"a", "b", "c", "d"}
 	requireSelection := func(expected ...string) {
 		t.Helper()
-		if selected := wait.SelectInquiredUsers(users); !slices.Equal(selected, expected) {
+		if selected := wait.SelectInquiredUsers(users, false); !slices.Equal(selected, expected) {
 			t.Fatalf("the inquiry covers %v, expected %v", selected, expected)
 		}
 	}
@@ -25,4 +25,13 @@ func TestInquiryCoversOneRefreshingUserUntilAnEviction(t *testing.T) {
 	wait.RecordVerdict("a", servicepb.ExpediteResponse_EVICT)
 	requireSelection(users...)
 	requireSelection("a", "b", "d")
+}
+
+func TestLeaderWithABacklogInquiresAboutOneUnknownUser(t *testing.T) {
+	var wait SealWait
+	wait.RecordVerdict("absent", servicepb.ExpediteResponse_UNDECIDED)
+	actual, expected := wait.SelectInquiredUsers([]string{"first", "second", "absent"}, true), []string{"first", "absent"}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("the inquiry covers %q, expected %q", actual, expected)
+	}
 }

@@ -63,11 +63,13 @@ func (w *SealWait) StartInquiry(isSender bool, now time.Time) (isDue bool) {
 
 // SelectInquiredUsers returns the awaited users that an inquiry covers. Of those whose siblings are working
 // it takes only the first, for whom the members wait in any case. A recall would otherwise cost a call and
-// a read for each stale leaf in each InquiryInterval.
-func (w *SealWait) SelectInquiredUsers(awaitedUsers []string) (users []string) {
+// a read for each stale leaf in each InquiryInterval. With hasBacklog, refreshes are queued in the leader
+// itself, and a user without a verdict counts as working.
+func (w *SealWait) SelectInquiredUsers(awaitedUsers []string, hasBacklog bool) (users []string) {
 	hasRefreshingUser := false
 	for _, user := range awaitedUsers {
-		isRefreshing := w.verdicts[user] == servicepb.ExpediteResponse_REFRESHING
+		verdict, found := w.verdicts[user]
+		isRefreshing := verdict == servicepb.ExpediteResponse_REFRESHING || hasBacklog && !found
 		if !isRefreshing || !hasRefreshingUser || w.hasNewEviction {
 			users = append(users, user)
 		}

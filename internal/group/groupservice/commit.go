@@ -36,8 +36,6 @@ type handshakeCall struct {
 	ordinaryTurn *group.Turn
 	// carriesRefresh is set for a commit that covers another user's refresh.
 	carriesRefresh bool
-	// hasTurn is set for a commit for which a refresh's turn waits.
-	hasTurn bool
 	// isBehind is set for a proposal whose sender has not applied the commit that started its epoch.
 	isBehind bool
 
@@ -98,8 +96,6 @@ func (c *call) submitCommit(request *korvelv1.CommitRequest) (*korvelv1.CommitRe
 	if err != nil {
 		return nil, err
 	}
-	c.handshakeCount.Add(1)
-	defer c.handshakeCount.Add(-1)
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
 	h := &handshakeCall{call: c, coordinator: coordinator, handshake: handshake, afterSequence: request.AfterSequence}
@@ -306,8 +302,6 @@ func (c *call) submitUpdate(request *korvelv1.ProposeUpdateRequest) (*korvelv1.C
 	if err != nil {
 		return nil, err
 	}
-	c.handshakeCount.Add(1)
-	defer c.handshakeCount.Add(-1)
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
 	h := &handshakeCall{call: c, coordinator: coordinator, handshake: handshake, afterSequence: request.AfterSequence}

@@ -89,19 +89,12 @@ func (c *handshakeCall) expectsRetry() bool {
 
 func (c *handshakeCall) buildConflict(turn group.Turn) (conflict *korvelv1.Conflict, err error) {
 	turnEpoch := c.coordinator.epoch
-	// A delegating sender with the turn for its own proposal's epoch must commit, and needs the records.
-	canSignAhead := c.delegates && c.handshake.Epoch < turnEpoch && c.member.State == korvelv1.Membership_MEMBER
-	err = c.coordinator.runUnlocked(func() (err error) {
-		// A member who had to rejoin is the only sign of a malformed commit, at which the replay would end.
-		if canSignAhead && c.lastRejoinSequence <= c.afterSequence {
-			if conflict, err = c.readSigningContext(); conflict != nil || err != nil {
-				return err
-			}
-		}
-		missed, err := c.fetchReplay(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true})
-		conflict = &korvelv1.Conflict{Epoch: missed.GetEpoch(), HeadSequence: missed.GetHeadSequence(), Records: missed.GetRecords()}
-		return err
-	})
+	if turn.ReservedFor > 0 && c.proposal != nil && c.handshake.Epoch == turnEpoch && !c.isBehind && len(c.removals) == 0 {
+		conflict = &korvelv1.Conflict{Epoch: turnEpoch, HeadSequence: c.afterSequence} // It lacks only messages.
+	} else {
+		c.hasTurn = c.isRefresh() && (turn.ReservedFor > 0 || turn.SubmitProposal)
+		err = c.coordinator.runUnlocked(func() (err error) { conflict, err = c.readConflict(turnEpoch); return err })
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -113,6 +106,20 @@ func (c *handshakeCall) buildConflict(turn group.Turn) (conflict *korvelv1.Confl
 		conflict.RetryAfterMs = blockedRetryMilliseconds
 	}
 	return conflict, nil
+}
+
+// readConflict returns what the sender lacks for an attempt in turnEpoch or later.
+func (c *handshakeCall) readConflict(turnEpoch uint64) (*korvelv1.Conflict, error) {
+	// A delegating sender with the turn for its own proposal's epoch must commit, and needs the records.
+	canSignAhead := c.delegates && c.handshake.Epoch < turnEpoch && c.member.State == korvelv1.Membership_MEMBER
+	// A member who had to rejoin is the only sign of a malformed commit, at which the replay would end.
+	if canSignAhead && c.lastRejoinSequence <= c.afterSequence {
+		if conflict, err := c.readSigningContext(); conflict != nil || err != nil {
+			return conflict, err
+		}
+	}
+	missed, err := c.fetchReplay(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true})
+	return &korvelv1.Conflict{Epoch: missed.GetEpoch(), HeadSequence: missed.GetHeadSequence(), Records: missed.GetRecords()}, err
 }
 
 // readSigningContext returns what a sender that is behind needs to propose without a replay. It returns

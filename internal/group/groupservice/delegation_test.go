@@ -269,3 +269,20 @@ func TestDelegationsOfARecallShareOneCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestCollectionWaitsForProposalsThatAwaitValidation(t *testing.T) {
+	runWithGroup(t, 3, func(f *fixture) {
+		for _, member := range f.members {
+			f.sealMember(member, 1)
+		}
+		_, turns := f.startDelegation(f.members[0])
+		time.AfterFunc(3*time.Second, occupyWorkers(f.cluster.Service(groupShard).(*service).refreshWorkers))
+		_, second := f.startDelegation(f.members[1])
+		_, third := f.startDelegation(f.members[2])
+		if turn := (<-turns).GetCommit().GetConflict(); len(turn.GetProposals()) == 0 {
+			t.Errorf("the first sibling got %v, expected a turn with the queued proposals", turn)
+		}
+		<-second
+		<-third
+	})
+}

@@ -79,7 +79,9 @@ func (c *call) serveFetch(request *korvelv1.FetchRequest, reply replyFunc) {
 // runRead runs a read of a tree or a replay. If the caller's leaf is stale, it is part of a refresh.
 func (c *call) runRead(read func() error) error {
 	workers := c.ordinaryWorkers
-	if c.caller.RevocationCount > 0 {
+	if c.hasTurn {
+		workers = c.turnWorkers
+	} else if c.caller.RevocationCount > 0 {
 		if err := c.readSnapshot(func(view *group.View) error {
 			if member, err := view.GetEntitledMember(c.id, c.caller.User); err == nil && member.RevocationCount < c.caller.RevocationCount {
 				workers = c.refreshWorkers

@@ -90,7 +90,8 @@ func (c *call) waitForRefreshes(coordinator *coordinator, timeout time.Duration,
 		}
 		now := time.Now()
 		if coordinator.sealWait.StartInquiry(isSender, now) {
-			c.startInquiry(coordinator.sealWait.SelectInquiredUsers(state.awaitedUsers), isSender, coordinator.sealWait.GetWaitTime())
+			users := coordinator.sealWait.SelectInquiredUsers(state.awaitedUsers, c.refreshWorkers.measureBacklog() > 0)
+			c.startInquiry(users, isSender, coordinator.sealWait.GetWaitTime())
 		}
 		if !now.Before(deadline) || c.ctx.Err() != nil || !isSender && !coordinator.sealWait.ExpectsRefresh(state.awaitedUsers) {
 			return state, nil
@@ -146,7 +147,8 @@ func (c *call) expediteRefreshes(destination shard.ID, users []string, mayEvict 
 
 // chargeSealBudget ignores errors of the shard, because the next inquiry repeats both the read and the write.
 func (c *call) chargeSealBudget(user string) (isExhausted bool) {
-	member, _, _ := c.readRemoval(user)
+	var member *grouppb.Member
+	_ = c.readSnapshot(func(view *group.View) error { member = view.GetMember(c.id, user); return nil })
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	budget, isExhausted := coordinator.sealWait.ChargeBudget(user, member, time.Now())
 	unlock()

@@ -70,9 +70,7 @@ type node struct {
 	turnWorkers, refreshWorkers, ordinaryWorkers, scanWorkers, headWorkers *workerPool
 	// fetchWorkers also bounds the memory of responses.
 	fetchWorkers *workerPool
-	// handshakeCount is the number of unanswered commits and proposals.
-	handshakeCount atomic.Int64
-	fillBudget     fillBudget
+	fillBudget   fillBudget
 }
 
 type service struct {
@@ -198,6 +196,8 @@ type call struct {
 	id       group.ID
 	caller   *servicepb.Caller
 	deadline traffic.Deadline
+	// hasTurn is set while a turn or a collection of refreshes waits for this request.
+	hasTurn bool
 }
 
 func (s *service) serveDevice(request shard.Request) {

@@ -8,24 +8,25 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-const (
-	// Each unanswered handshake of a node delays the others by about backlogPerHandshake.
-	backlogPerHandshake = 200 * time.Microsecond
-	maxBacklog          = time.Second
-)
+// maxDelegationTime allows for a collection and a turn, and is still within the router's timeout.
+const maxDelegationTime = 4 * time.Second
 
 // awaitTurn queues a request and waits, with the lock released, for its turn. After a timeout it
 // returns the turn that brings the device back at the lowest cost.
 func (c *call) awaitTurn(coordinator *coordinator, arrival group.Arrival, memberCount int) group.Turn {
 	scheduler, start := &coordinator.scheduler, time.Now()
-	arrival.Backlog = min(backlogPerHandshake*time.Duration(max(c.handshakeCount.Load()-1, 0)), maxBacklog)
-	timeout := maxWaitTime + 2*arrival.Backlog // Both a collection and a turn last longer.
+	timeout := maxWaitTime
+	if arrival.Delegates {
+		timeout = maxDelegationTime
+	}
+	scheduler.SetBacklog(c.refreshWorkers.measureBacklog())
 	if !scheduler.Enter(arrival, memberCount, start) {
 		return group.Turn{}
 	}
 	defer func() { scheduler.Exit(arrival, time.Now()) }()
 	var invitedUsers []string
 	for now := start; now.Sub(start) < timeout && c.ctx.Err() == nil; now = time.Now() {
+		scheduler.SetBacklog(c.refreshWorkers.measureBacklog())
 		switch turn := scheduler.Poll(arrival, now); {
 		case turn.InvitesMember:
 			user := c.inviteCommitter(coordinator, turn.Proposals, invitedUsers)

@@ -17,6 +17,8 @@ const (
 	refreshQueueTimeout  = 4 * time.Second
 
 	maxQueuedTasks = 1 << 16
+	// backlogResolution keeps a growing backlog from waking the requests that wait for it too often.
+	backlogResolution = 100 * time.Millisecond
 )
 
 var errQueueFull = fmt.Errorf("%w: %d tasks wait for a worker", shard.ErrOverloaded, maxQueuedTasks)
@@ -96,6 +98,16 @@ func (p *workerPool) runTaskBefore(deadline traffic.Deadline, task func() error)
 		result <- err
 	})
 	return <-result
+}
+
+// measureBacklog returns about how long the oldest queued task has waited.
+func (p *workerPool) measureBacklog() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.tasks) == 0 {
+		return 0
+	}
+	return (p.queueTimeout - time.Until(p.tasks[0].queueDeadline)).Round(backlogResolution)
 }
 
 func (p *workerPool) isIdle() bool {
