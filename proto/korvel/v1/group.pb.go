@@ -825,8 +825,10 @@ type CommitRequest struct {
 	MembershipTags [][]byte `protobuf:"bytes,11,rep,name=membership_tags,json=membershipTags,proto3" json:"membership_tags,omitempty"`
 	// Optional: the result of mls.Group.SignAbridgedCommit. The service may then push the commit abridged.
 	AbridgedSignature []byte `protobuf:"bytes,14,opt,name=abridged_signature,json=abridgedSignature,proto3" json:"abridged_signature,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sender only needs the epoch to end. If another commit ends it, the conflict comes at once and has no turn.
+	OnlyEndsEpoch bool `protobuf:"varint,15,opt,name=only_ends_epoch,json=onlyEndsEpoch,proto3" json:"only_ends_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -920,6 +922,13 @@ func (x *CommitRequest) GetAbridgedSignature() []byte {
 		return x.AbridgedSignature
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetOnlyEndsEpoch() bool {
+	if x != nil {
+		return x.OnlyEndsEpoch
+	}
+	return false
 }
 
 // ProposeUpdateRequest hands the service an Update proposal to hold. The reply, a
@@ -2610,7 +2619,7 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\x12CreateGroupRequest\x12\x1d\n" +
 	"\n" +
 	"group_info\x18\x01 \x01(\fR\tgroupInfo\x12\x12\n" +
-	"\x04tree\x18\x02 \x01(\fR\x04tree\"\xc8\x02\n" +
+	"\x04tree\x18\x02 \x01(\fR\x04tree\"\xf0\x02\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1d\n" +
 	"\n" +
@@ -2623,7 +2632,8 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\ainvited\x18\n" +
 	" \x01(\bR\ainvited\x12'\n" +
 	"\x0fmembership_tags\x18\v \x03(\fR\x0emembershipTags\x12-\n" +
-	"\x12abridged_signature\x18\x0e \x01(\fR\x11abridgedSignature\"u\n" +
+	"\x12abridged_signature\x18\x0e \x01(\fR\x11abridgedSignature\x12&\n" +
+	"\x0fonly_ends_epoch\x18\x0f \x01(\bR\ronlyEndsEpoch\"u\n" +
 	"\x14ProposeUpdateRequest\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposal\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12\x1a\n" +

@@ -302,6 +302,7 @@ func (m *CommitRequest) CloneVT() *CommitRequest {
 	r.AfterSequence = m.AfterSequence
 	r.CanPropose = m.CanPropose
 	r.Invited = m.Invited
+	r.OnlyEndsEpoch = m.OnlyEndsEpoch
 	if rhs := m.Commit; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1590,6 +1591,16 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyEndsEpoch {
+		i--
+		if m.OnlyEndsEpoch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.AbridgedSignature) > 0 {
 		i -= len(m.AbridgedSignature)
@@ -3361,6 +3372,9 @@ func (m *CommitRequest) SizeVT() (n int) {
 	l = len(m.AbridgedSignature)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OnlyEndsEpoch {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5755,6 +5769,26 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 				m.AbridgedSignature = []byte{}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyEndsEpoch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyEndsEpoch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
