@@ -1,6 +1,7 @@
 package deviceengine_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strconv"
@@ -109,25 +110,27 @@ func (h *harness) copyDevice(d *fixture.Device, group deviceengine.GroupID) *com
 }
 
 func TestSiblingCommitsAfterASkipThatOnlyItCouldFollow(t *testing.T) {
-	const abandonedCount = 200
-	h := newHarness(t)
+	const abandonedCount = 500
+	h, network := newHarness(t), &faultyNetwork{}
 	laptop, colleague := h.enrolUser(), h.enrolUser()
-	phone := h.linkDevice(laptop)
+	phone := h.linkDevice(laptop, h.withNetwork(network))
 	group := h.createGroup(phone, colleague)
 	h.requireSuccess(phone.Send(h.ctx, group, nil))
 	h.requireNoError(phone.SyncGroup(h.ctx, group))
-	phone.Disconnect()
-	for range abandonedCount { // The phone's ratchet gets ahead of the colleague's.
-		if _, err := phone.Send(h.ctx, group, nil); !errors.Is(err, deviceengine.ErrOffline) {
-			t.Fatalf("error is %v, expected ErrOffline", err)
-		}
+	network.setDown(true)
+	ctx, cancel := context.WithCancel(h.ctx)
+	sends := startSends(ctx, phone, group, abandonedCount)
+	h.waitUntil("the phone's ratchet is ahead", func() bool { return h.countEncryptions(phone, group) >= abandonedCount })
+	cancel()
+	if err := sends.Wait(); !errors.Is(err, context.Canceled) {
+		t.Fatalf("Send returned %v, expected %v", err, context.Canceled)
 	}
 	c := h.copyDevice(laptop, group)
 	c.skipGenerations(mls.MaxGenerationGap + abandonedCount/2)
-	for _, message := range slices.Backward(c.encryptMessages(abandonedCount / 2)) {
+	for _, message := range slices.Backward(c.encryptMessages(abandonedCount / 4)) {
 		h.requireNoError(c.submitMessage(message))
 	}
-	phone.Connect()
+	network.setDown(false)
 	h.requireNoError(phone.SyncGroup(h.ctx, group))
 	position, err := phone.Send(h.ctx, group, []byte("phone"))
 	h.requireNoError(err)

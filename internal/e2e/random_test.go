@@ -13,6 +13,7 @@ import (
 
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/internal/sim/stolen"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -29,6 +30,8 @@ type lifecycle struct {
 	// messages holds the colleague's messages that were sent while the user was a member.
 	messages      []deviceengine.Event
 	statusReaders []func() *korvelv1.RevocationStatus
+	// allowsGaps enables the operations that may cost a device its keys.
+	allowsGaps bool
 }
 
 type trackedSibling struct {
@@ -44,6 +47,7 @@ var lifecycleOperations = map[string]func(*lifecycle){
 	"crash":            (*lifecycle).crashSibling,
 	"steal":            (*lifecycle).stealSibling,
 	"evict":            (*lifecycle).evictUser,
+	"evict_and_rejoin": (*lifecycle).evictAndRejoin,
 	"change_member":    (*lifecycle).changeMembership,
 	"disconnect":       func(l *lifecycle) { l.selectSibling().Disconnect() },
 	"leave":            func(l *lifecycle) { l.checkOutcome(nil, l.selectSibling().LeaveGroup(l.ctx, l.selectGroup())) },
@@ -54,13 +58,15 @@ var lifecycleOperations = map[string]func(*lifecycle){
 }
 
 // Whatever happens, each revocation ends (P3), the siblings agree (P4), and each of them gets every
-// message once or in a gap (P7). The seed fixes the operations, but not the background work's timing.
+// message once (P7). With odd seeds, which add copied stores and lockouts, a gap counts too. The seed fixes the
+// operations, but not the background work's timing.
 func TestRandomDeviceLifecycles(t *testing.T) {
 	const operationCount = 40
 	names := slices.Sorted(maps.Keys(lifecycleOperations))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			l := &lifecycle{scenario: newScenario(t, withEvictionDelay(time.Second)), random: rand.New(rand.NewPCG(seed, 0))}
+			l.allowsGaps = seed%2 == 1
 			l.createGroups(3)
 			l.siblings = []*trackedSibling{{Device: l.laptop, generationCheck: l.withGenerationCheck()}}
 			for range operationCount {
@@ -103,6 +109,9 @@ func (l *lifecycle) addSibling(start fixture.StartFunc) {
 func (l *lifecycle) linkSibling() { l.addSibling(l.selectSibling().LinkSibling) }
 
 func (l *lifecycle) cloneSibling() {
+	if !l.allowsGaps {
+		return
+	}
 	clone := *l.selectSibling()
 	clone.Device = l.openDevice("clone", l.copyStore(clone.Device), clone.generationCheck)
 	if l.siblings = append(l.siblings, &clone); l.random.IntN(2) == 0 {
@@ -133,6 +142,9 @@ func (l *lifecycle) stealSibling() {
 	l.requireNoError(l.laptop.Sync(l.ctx))
 	l.stealLaptop()
 	action := stolenDeviceActions[l.random.IntN(len(stolenDeviceActions))]
+	if !l.allowsGaps && (action == stolen.ActionHijackLeaf || action == stolen.ActionMalformedCommit) {
+		action = "send"
+	}
 	// The thief may fail: its state can be outdated.
 	result, err := l.thief.Perform(l.ctx, action)
 	l.t.Logf("%s: %+v, %v", action, result, err)
@@ -150,6 +162,25 @@ func (l *lifecycle) evictUser() {
 	}
 	l.revokeSibling(target.Device)
 	l.waitForMembership(false)
+}
+
+// evictAndRejoin lets no removal or recovery end the eviction, so its messages must be delivered.
+func (l *lifecycle) evictAndRejoin() {
+	l.evictUser()
+	var sent []deviceengine.Event
+	for _, group := range l.groups {
+		position, err := l.colleague.Send(l.ctx, group, nil)
+		l.requireNoError(err)
+		sent = append(sent, deviceengine.Event{Group: group, Sequence: position.Sequence})
+	}
+	sibling := l.selectSibling()
+	for _, message := range sent {
+		err := sibling.SyncGroup(l.ctx, message.Group)
+		l.checkOutcome(nil, err)
+		if err == nil {
+			l.messages = append(l.messages, message)
+		}
+	}
 }
 
 func (l *lifecycle) waitForRevocations() {
@@ -222,8 +253,9 @@ func (l *lifecycle) verifyInbox(sibling *trackedSibling) {
 			isGap := event.Kind == deviceengine.EventGap && event.Sequence <= message.Sequence && message.Sequence <= event.LastSequence
 			return event.Group != message.Group || !isDelivery && !isGap
 		})
-		if len(matches) != 1 {
-			l.t.Fatalf("%s has %d events for sequence %d, expected one message or gap", sibling.Config.Name, len(matches), message.Sequence)
+		if len(matches) != 1 || !l.allowsGaps && matches[0].Kind == deviceengine.EventGap {
+			l.t.Fatalf("device %s has the events %+v for sequence %d, expected one (allowsGaps: %t)",
+				sibling.ID(), matches, message.Sequence, l.allowsGaps)
 		}
 	}
 }
