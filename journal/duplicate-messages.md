@@ -40,9 +40,19 @@ second message. Tests then showed that a thief can do the same to an honest sibl
 | Refuse a message if another device of the user has sent after its cursor | A copy of the store has the same device key |
 | The same, by a random tag of each process | Chosen |
 
-An accepted message was thus encrypted by a ratchet that had seen every other holder's earlier messages. Honest siblings pay
-little, since their concurrent messages collided on the generation anyway. A record grows by 4 bytes, and a fingerprint from 4 to 12.
+An accepted message was thus encrypted by a ratchet that had seen every other holder's earlier messages.
+A record grows by 4 bytes, and a fingerprint from 4 to 12.
 With 16-bit hashes, in 8 bytes, false matches sent a lagging sender's search back to the store.
+
+We expected no cost for honest siblings, whose concurrent messages collided on the generation anyway. That holds only while each has one in flight.
+Below, three siblings send to one group at random times for 8 s, on 50 ms round trips. Each cell has the ranges of the median and the maximum of
+`Send`, in ms, over three runs on a shared machine. The maximum was mostly backoff, which after this refusal is now limited to 50 ms instead of 4 s.
+
+| Messages a second | Generation ID only | With the tag | With the tag and that limit |
+|---|---|---|---|
+| 10 | 53-55; 223-454 | 53-55; 230-235 | 53-55; 225-233 |
+| 30 | 61-106; 647-1,460 | 105-111; 2,614-4,783 | 106-108; 677-1,266 |
+| 100 | 108-113; 4,956-10,287 | 231-244; 10,346-12,169 | 167-175; 1,153-1,620 |
 
 One case remained. A sender whose ratchet is ahead, after abandoned sends, can follow a skip that exceeds the other members' limit.
 All its later messages were then unreadable. It now commits first after any sibling's message that fills its ratchet's 1,024 retained keys.

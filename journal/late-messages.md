@@ -66,3 +66,6 @@ the second kind, because every device had deleted its state.
 | Keep only the unused message keys, and read the log up to the next join with the reader of deposits | Chosen |
 
 That fetch omits the commits' bodies, since each member of a repaired group would otherwise download the resync too.
+
+In 45 s runs with random node faults and 17 revoked users, 8 of whose thieves caused lockouts, the stricter checker failed 8 of 12 seeds. After the fix it
+passed those 12 and 9 more. Nine runs with 40 Adds a second under random faults had no gap of any cause.

@@ -22,6 +22,9 @@ const MaxPlaintextBytes = korvelv1.MaxMessageBytes - 1<<10
 // commitPauseMargin is the time allowed for applying the commits that a refusal carries.
 const commitPauseMargin = 20 * time.Millisecond
 
+// maxSiblingRaceDelay bounds the backoff after a sibling's message has won. Waiting longer improves no chance.
+const maxSiblingRaceDelay = 50 * time.Millisecond
+
 var (
 	// errCommitFirst reports that the leaf is stale or that proposals are waiting.
 	errCommitFirst = errors.New("device: a commit must precede the message")
@@ -110,7 +113,11 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 			m.commitPause = min(cmp.Or(m.commitPause, time.Since(start)+commitPauseMargin)*5/4, time.Minute)
 			continue
 		}
-		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount-1, maxConflictDelay)); err != nil {
+		maxDelay := maxConflictDelay
+		if hasCode(err, korvelv1.Error_DUPLICATE_GENERATION) {
+			maxDelay = maxSiblingRaceDelay
+		}
+		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount-1, maxDelay)); err != nil {
 			return Position{}, err
 		}
 	}
