@@ -13,6 +13,7 @@ import (
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/plot"
 	"korvel.example/korvel/internal/sim/report"
+	"korvel.example/korvel/internal/sim/workload"
 )
 
 var errViolation = errors.New("a promise was broken")
@@ -42,7 +43,7 @@ func newSummarizeCommand() *cobra.Command {
 }
 
 func (f reportFlags) checkHistories(output io.Writer, paths ...string) error {
-	return f.writeReport(output, check.CheckFiles, paths)
+	return f.writeReport(output, check.CheckRestoredFiles, paths)
 }
 
 func (f reportFlags) summarizeHistories(output io.Writer, paths ...string) error {
@@ -50,26 +51,33 @@ func (f reportFlags) summarizeHistories(output io.Writer, paths ...string) error
 	return f.writeReport(output, readUnchecked, paths)
 }
 
-func readUnchecked(paths ...string) (*history.History, *check.Result, error) {
+// readFunc returns the common entries of the histories in paths, with restores added, and the result of any check.
+type readFunc func(restores []*history.Fault, paths ...string) (*history.History, *check.Result, error)
+
+func readUnchecked(restores []*history.Fault, paths ...string) (*history.History, *check.Result, error) {
 	files, err := history.OpenFiles(paths...)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer files.Close()
 	common, err := files.ReadCommon()
-	return common, &check.Result{Revocations: make([]check.RevocationResult, len(common.GetRevocations()))}, err
+	if err != nil {
+		return nil, nil, err
+	}
+	common.Faults = append(common.Faults, restores...)
+	return common, &check.Result{Revocations: make([]check.RevocationResult, len(common.Revocations))}, nil
 }
 
-func (f reportFlags) writeReport(output io.Writer, readFiles func(...string) (*history.History, *check.Result, error), paths []string) error {
-	faults, err := readExternalFaults(f.faultsPath)
+func (f reportFlags) writeReport(output io.Writer, readFiles readFunc, paths []string) error {
+	restores, faults, err := readExternalFaults(f.faultsPath)
 	if err != nil {
 		return err
 	}
-	common, result, err := readFiles(paths...)
+	common, result, err := readFiles(restores, paths...)
 	if err != nil {
 		return err
 	}
-	// External faults are timed by another clock, so they excuse nothing in the check.
+	// Other external faults are timed by another clock, so they excuse nothing in the check.
 	common.Faults = append(common.Faults, faults...)
 	r := report.Build(common, result)
 	r.WriteSummary(output)
@@ -89,33 +97,42 @@ func (f reportFlags) writeReport(output io.Writer, readFiles func(...string) (*h
 }
 
 // readExternalFaults returns no faults for an empty path.
-func readExternalFaults(path string) (faults []*history.Fault, err error) {
+func readExternalFaults(path string) (restores, faults []*history.Fault, err error) {
 	if path == "" {
-		return nil, nil
+		return nil, nil, nil
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
 	var entries []struct {
 		Kind, Target string
 		Nodes        []uint32
 		Start, End   float64
+		BackupStart  float64 `json:"backup_start"`
 	}
 	decoder := json.NewDecoder(file)
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&entries); err != nil {
-		return nil, fmt.Errorf("%s is not a list of faults: %w", path, err)
+		return nil, nil, fmt.Errorf("%s is not a list of faults: %w", path, err)
 	}
 	for index, e := range entries {
 		if e.Start <= 0 || e.End < e.Start {
-			return nil, fmt.Errorf("%s: fault %d has start %f and end %f, expected Unix times in ascending order", path, index, e.Start, e.End)
+			return nil, nil, fmt.Errorf("%s: fault %d has start %f and end %f, expected Unix times in ascending order", path, index, e.Start, e.End)
 		}
 		interval := &history.Interval{Start: int64(e.Start * 1e6), End: int64(e.End * 1e6)}
-		faults = append(faults, &history.Fault{Kind: e.Kind, Target: e.Target, Nodes: e.Nodes, Interval: interval})
+		fault := &history.Fault{Kind: e.Kind, Target: e.Target, Nodes: e.Nodes, Interval: interval, BackupTime: int64(e.BackupStart * 1e6)}
+		switch {
+		case e.Kind != workload.FaultRestore:
+			faults = append(faults, fault)
+		case e.BackupStart <= 0 || e.BackupStart > e.Start:
+			return nil, nil, fmt.Errorf("%s: restore %d has backup_start %f, expected a Unix time before start", path, index, e.BackupStart)
+		default:
+			restores = append(restores, fault)
+		}
 	}
-	return faults, nil
+	return restores, faults, nil
 }
 
 func newPlotCommand() *cobra.Command {

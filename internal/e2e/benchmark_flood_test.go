@@ -53,8 +53,10 @@ type flood struct {
 	groupSize int
 	// replacesLeaves: the thief gives every other member of the user's groups a new leaf.
 	replacesLeaves bool
-	// hijacksLeaves: the phone has applied a commit that it cannot follow in each of the user's groups.
-	hijacksLeaves bool
+	// hijacksLeaves: the thief then commits a leaf that the phone cannot derive, with paddingBytes in it and in
+	// the GroupInfo. With isPhoneLockedOut the phone has applied those commits.
+	hijacksLeaves, isPhoneLockedOut bool
+	paddingBytes                    int
 	// computeBacklog, if set, returns the number of bytes that the thief sends to one of the user's groups.
 	computeBacklog func(memberCount int) int
 }
@@ -77,8 +79,10 @@ var floods = []flood{
 	{name: "large_backlog_size_2000", groupSize: 2000, computeBacklog: computeLargeBacklog},
 	{name: "replayed_backlog", groupSize: 20, computeBacklog: computeReplayedBacklog},
 	{name: "tree_sized_backlog", groupSize: 20, computeBacklog: func(memberCount int) int { return 390 * memberCount }},
-	{name: "hijacked_leaves", groupSize: 20, hijacksLeaves: true},
+	{name: "hijacked_leaves", groupSize: 20, hijacksLeaves: true, isPhoneLockedOut: true},
 	{name: "replaced_leaves", groupSize: 500, replacesLeaves: true},
+	{name: "padded_leaves", groupSize: 1, hijacksLeaves: true, paddingBytes: 1600},
+	{name: "replaced_and_padded", groupSize: 20, replacesLeaves: true, hijacksLeaves: true, paddingBytes: 1600},
 }
 
 // BenchmarkRevocationAfterFlood times P3 on a phone after a thief has had a full quota and a day's refill.
@@ -212,6 +216,9 @@ func (p *floodPopulation) runFlood() {
 	if p.flood.hijacksLeaves {
 		p.hijackLeaves()
 	}
+	if p.flood.isPhoneLockedOut {
+		p.lockOutPhone()
+	}
 }
 
 func (p *floodPopulation) floodGroup(ctx context.Context, index int) error {
@@ -234,16 +241,23 @@ func (p *floodPopulation) floodGroup(ctx context.Context, index int) error {
 	return nil
 }
 
-// hijackLeaves stops the phone after it has lost its state in every group, and before it has resynced any.
 func (p *floodPopulation) hijackLeaves() {
 	ctx := p.b.Context()
 	secrets, err := p.laptop.ExportSecrets()
 	p.requireNoError(errors.Join(err, p.laptop.Close()))
-	thief, err := stolen.Load(stolen.Config{Secrets: secrets, Caller: p.OpenSession("owner", secrets.DeviceKey), GroupPercent: 100})
+	thief, err := stolen.Load(stolen.Config{
+		Secrets: secrets, Caller: p.OpenSession("owner", secrets.DeviceKey), GroupPercent: 100, PaddingBytes: p.flood.paddingBytes,
+	})
 	p.requireNoError(err)
-	_, err = thief.Perform(ctx, stolen.ActionHijackLeaf)
-	p.requireNoError(err)
+	outcome, err := thief.Perform(ctx, stolen.ActionHijackLeaf)
+	if err != nil || outcome.AcceptedCount < len(p.groups) {
+		p.b.Fatalf("hijacked %d groups with error %v, expected at least %d", outcome.AcceptedCount, err, len(p.groups))
+	}
+}
 
+// lockOutPhone stops the phone after it has lost its state in every group, and before it has resynced any.
+func (p *floodPopulation) lockOutPhone() {
+	ctx := p.b.Context()
 	disk, err := store.OpenSQLite(p.phone.StorePath, p.phone.StoreKey)
 	p.requireNoError(err)
 	config := p.BuildConfig("owner", "phone")

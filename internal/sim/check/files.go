@@ -15,6 +15,11 @@ const maxLoadedPartitions = 16
 // CheckFiles checks the history in paths, one file from each worker, by partition and in parallel.
 // It returns the common entries and the result.
 func CheckFiles(paths ...string) (*history.History, *Result, error) {
+	return CheckRestoredFiles(nil, paths...)
+}
+
+// CheckRestoredFiles is CheckFiles for a cluster that an operator has restored during the run.
+func CheckRestoredFiles(restores []*history.Fault, paths ...string) (*history.History, *Result, error) {
 	files, err := history.OpenFiles(paths...)
 	if err != nil {
 		return nil, nil, err
@@ -27,6 +32,7 @@ func CheckFiles(paths ...string) (*history.History, *Result, error) {
 	if expected := int(common.Summaries[0].WorkerCount); len(paths) != expected {
 		return nil, nil, fmt.Errorf("%w: %d files, expected one from each of %d workers", history.ErrMalformed, len(paths), expected)
 	}
+	common.Faults = append(common.Faults, restores...)
 	r, results := newRun(common), make([]*Result, history.PartitionCount)
 	var tasks errgroup.Group
 	tasks.SetLimit(min(runtime.GOMAXPROCS(0), maxLoadedPartitions))

@@ -46,6 +46,10 @@ func (w *worker) runFaults(ctx context.Context, start time.Time) {
 		if w.WorkerIndex == 0 {
 			w.announceFaults(ctx, start)
 		}
+		if w.hasRestore() { // The operator must have resumed the cluster when the measured phase ends.
+			<-ctx.Done()
+			w.followReopenedRevocations(context.WithoutCancel(ctx))
+		}
 		return
 	}
 	i, faults := &injector{worker: w, start: start, isOccupied: map[faultSlot]bool{}}, w.plan.ListFaults()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"korvel.example/korvel/internal/deviceengine"
@@ -13,6 +14,11 @@ import (
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/workload"
 )
+
+// hasRestore also covers an external cluster, which its operator restores.
+func (w *worker) hasRestore() bool {
+	return slices.ContainsFunc(w.Workload.Faults, func(fault workload.Fault) bool { return fault.Kind == workload.FaultRestore })
+}
 
 // runRestore backs the cluster up under load, and later stops it and returns it to that backup.
 func (i *injector) runRestore(ctx context.Context, index int, fault workload.Fault) {
@@ -52,11 +58,11 @@ func (i *injector) runRestore(ctx context.Context, index int, fault workload.Fau
 }
 
 // followReopenedRevocations tries each revoked device on every node, and reads its status until it is done again.
-func (i *injector) followReopenedRevocations(ctx context.Context) {
+func (w *worker) followReopenedRevocations(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, doneTimeout)
 	defer cancel()
 	var tasks sync.WaitGroup
-	for _, r := range i.revocations {
+	for _, r := range w.revocations {
 		for _, t := range r.thefts {
 			if !isClosed(t.acknowledged) {
 				continue
@@ -81,7 +87,7 @@ func (i *injector) followReopenedRevocations(ctx context.Context) {
 // removeMember records an acknowledged removal, which must outlast a restore (P9).
 func (d *simulatedDevice) removeMember(ctx context.Context, group deviceengine.GroupID, user int) error {
 	position, err := d.RemoveMembers(ctx, group, d.worker.formatUserName(user))
-	if err == nil && d.worker.hasFault(workload.FaultRestore) {
+	if err == nil && d.worker.hasRestore() {
 		d.worker.recorder.Record(&history.History{Attempts: []*history.Attempt{{
 			Device: uint32(d.index), Operation: history.Attempt_REMOVAL, Group: observe.GetGroupKey(group[:]),
 			Sequence: position.Sequence, User: uint32(user),

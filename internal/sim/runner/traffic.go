@@ -10,7 +10,6 @@ import (
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/report"
-	"korvel.example/korvel/internal/sim/workload"
 )
 
 const (
@@ -55,7 +54,7 @@ func (w *worker) runTraffic(ctx context.Context, organization *plan.Organization
 		}
 	}
 	// Probes and stolen devices add messages. A restore adds records, and a device may have counted lost ones.
-	hasRestore := w.hasFault(workload.FaultRestore)
+	hasRestore := w.hasRestore()
 	for index, group := range organization.Groups {
 		if hasRestore || w.hasRevokedMember(&organization.Groups[index]) {
 			maxMessageCounts[uint64(group.ID)] = math.MaxUint64

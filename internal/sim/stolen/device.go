@@ -28,6 +28,8 @@ type Caller interface {
 
 // Config describes a stolen device.
 type Config struct {
+	// PaddingBytes is added to the leaf and to the GroupInfo of each commit that locks devices out.
+	PaddingBytes int
 	// GroupPercent, if not zero, replaces the percentage of the groups to which a per-group action applies.
 	GroupPercent int
 	// Secrets is the copy of the device's state. The Device takes ownership of it.

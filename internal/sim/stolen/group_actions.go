@@ -8,6 +8,7 @@ import (
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/mls"
+	"korvel.example/korvel/mls/wire"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
@@ -116,8 +117,25 @@ func (r *actionRun) commitWrongConfirmationTag(ctx context.Context, group *heldG
 	return r.commitFromState(ctx, group, corrupted)
 }
 
+// privateExtensionType is in the range that RFC 9420 reserves for private use.
+const privateExtensionType = 0xf000
+
+func generatePadding(extensionType mls.ExtensionType, byteCount int) mls.Extensions {
+	data := make([]byte, byteCount)
+	rand.Read(data)
+	return mls.Extensions{{Type: extensionType, Data: wire.AppendVector(nil, data)}}
+}
+
 func (r *actionRun) commitFromState(ctx context.Context, group *heldGroup, state *mls.Group) error {
-	result, err := state.Commit(mls.CommitOptions{})
+	var options mls.CommitOptions
+	if r.config.PaddingBytes > 0 {
+		options.Leaf.Extensions = generatePadding(mls.ExtensionApplicationID, r.config.PaddingBytes)
+	}
+	result, err := state.Commit(options)
+	if err == nil && r.config.PaddingBytes > 0 {
+		padding := generatePadding(privateExtensionType, r.config.PaddingBytes)
+		result.GroupInfo, err = result.Group.SignGroupInfo(mls.GroupInfoOptions{Extensions: padding})
+	}
 	if err == nil {
 		r.submitCommit(ctx, group, result)
 	}
