@@ -84,6 +84,28 @@ func (w *worker) followReopenedRevocations(ctx context.Context) {
 	tasks.Wait()
 }
 
+// repeatCopyAfterRestore copies the device and sends a control probe again if the device has entered a derivation
+// epoch since its copy. A restore makes one device commit that epoch, and a copy cannot follow its original's commit.
+// The earlier copy's keys stay held.
+func (t *theft) repeatCopyAfterRestore(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, t.worker.Workload.Duration.Duration+operationTimeout)
+	defer cancel()
+	for t.worker.hasRestore() && t.stolenState != nil && t == t.thefts[0] {
+		copied := t.stolenState.GetSecrets()
+		current, err := t.device.ExportSecrets()
+		if err != nil || current.Inner == copied.Inner {
+			return err
+		} else if err := t.copyStolenState(); err != nil {
+			return err
+		} else if err := t.stolenState.AddState(copied); err != nil {
+			return err
+		} else if err := t.sendControlProbe(ctx, t.Groups[len(t.Groups)-1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // removeMember records an acknowledged removal, which must outlast a restore (P9).
 func (d *simulatedDevice) removeMember(ctx context.Context, group deviceengine.GroupID, user int) error {
 	position, err := d.RemoveMembers(ctx, group, d.worker.formatUserName(user))

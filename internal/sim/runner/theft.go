@@ -45,6 +45,7 @@ func (r *revocation) newTheft(d *simulatedDevice) *theft {
 // prepareReport uses the stolen device, connects listReader, and waits until reportTime and until the
 // previous revocation is recorded. It returns false if the report cannot be made.
 func (t *theft) prepareReport(ctx context.Context, reportTime time.Time, listReader *administrator) bool {
+	t.reportError("repeat the copy", t.repeatCopyAfterRestore(ctx))
 	t.performStolenActions(ctx)
 	connecting, cancel := context.WithDeadline(ctx, reportTime)
 	defer cancel()

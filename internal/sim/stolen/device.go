@@ -109,7 +109,10 @@ func Load(config Config) (*Device, error) {
 	return d, nil
 }
 
-// AddState adds a later copy of the same device, whose keys then count as held.
+// GetSecrets returns Config.Secrets.
+func (d *Device) GetSecrets() *deviceengine.Secrets { return d.config.Secrets }
+
+// AddState adds another copy of the same device, whose keys then count as held.
 func (d *Device) AddState(secrets *deviceengine.Secrets) error {
 	if secrets == nil || secrets.Inner == nil || secrets.Keyring == nil || secrets.Keyring.Current() == nil {
 		return errors.New("stolen: secrets have no inner group or derivation epoch")
