@@ -3,6 +3,7 @@ package deviceengine
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -82,9 +83,8 @@ func runParallel(ctx context.Context, count, limit int, work func(ctx context.Co
 
 // contextMutex is a mutex that may be held across network calls, because a waiter can cancel.
 type contextMutex struct {
-	mutex sync.Mutex
 	// released is nil while the mutex is free.
-	released chan struct{}
+	released atomic.Pointer[chan struct{}]
 }
 
 func (m *contextMutex) lock(ctx context.Context) error {
@@ -101,21 +101,16 @@ func (m *contextMutex) lock(ctx context.Context) error {
 
 // tryLock returns nil if it acquired m, and otherwise a channel that the holder's unlock closes.
 func (m *contextMutex) tryLock() <-chan struct{} {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	released := m.released
-	if released == nil {
-		m.released = make(chan struct{})
+	for {
+		if released := m.released.Load(); released != nil {
+			return *released
+		} else if m.released.CompareAndSwap(nil, new(make(chan struct{}))) {
+			return nil
+		}
 	}
-	return released
 }
 
-func (m *contextMutex) unlock() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	close(m.released)
-	m.released = nil
-}
+func (m *contextMutex) unlock() { close(*m.released.Swap(nil)) }
 
 func waitForChannel[T any](ctx context.Context, channel <-chan T) error {
 	select {

@@ -215,11 +215,11 @@ type group struct {
 	// stateMutex is held during computation, never during a network call. It precedes mutex.
 	stateMutex sync.Mutex
 	state      groupState
-	isCached   bool
 	// formerMembers is used only without a store.
 	formerMembers *storepb.FormerMembers
 	// isReused reports a use of the state since its entry in stateCache was appended.
 	isReused atomic.Bool
+	isCached bool
 
 	mutex sync.Mutex
 	view  groupView

@@ -196,8 +196,8 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"P7", "saw a MESSAGE at sequence 6", func(h *H) { h.Observations[2].Sequence++ }},
 		{"P7", "second sender or plaintext", func(h *H) { appendObservation(h, 0).Digest++ }},
 		{"P7", "sequences 3 and 5", func(h *H) { h.Observations[2].Digest = 33 }},
-		{"P7", "sequence 5 after 5", func(h *H) { h.Streams[1].AddDelivery(5, false) }},
-		{"P7", "sequence 3 after 5", func(h *H) { h.Streams[1].AddDelivery(3, false) }},
+		{"P7", "sequence 5 after 5", func(h *H) { appendRun(h.Streams[1], 5) }},
+		{"P7", "sequence 3 after 5", func(h *H) { appendRun(h.Streams[1], 3) }},
 		{"P7", "1 of the 2", func(h *H) { h.Streams[1].Runs[0].Count = 1 }},
 		{"P7", "neither the message at sequence 3", func(h *H) { h.Streams = h.Streams[:1] }},
 		{"P7", "2 readable messages", func(h *H) { h.Streams[1].Runs, h.Streams[1].Gaps = nil, h.Streams[1].Runs }},
@@ -253,4 +253,8 @@ func TestPermittedOutcomesAreNoViolation(t *testing.T) {
 			t.Errorf("%s: violations = %+v, expected none", name, violations)
 		}
 	}
+}
+
+func appendRun(stream *history.Stream, sequence uint64) {
+	stream.Runs = append(stream.Runs, &history.Span{First: sequence, Last: sequence, Count: 1})
 }

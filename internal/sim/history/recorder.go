@@ -175,17 +175,6 @@ func (r *Recorder) Close() error {
 	return <-r.written
 }
 
-// AddDelivery records that the application received the message at sequence. With startRun, the
-// messages since the previous delivery are not claimed as delivered.
-func (s *Stream) AddDelivery(sequence uint64, startRun bool) {
-	if startRun || len(s.Runs) == 0 || sequence <= s.Runs[len(s.Runs)-1].Last {
-		s.Runs = append(s.Runs, &Span{First: sequence})
-	}
-	run := s.Runs[len(s.Runs)-1]
-	run.Last = sequence
-	run.Count++
-}
-
 // IsAccepted reports whether the service answered the attempt with success.
 func (a *Attempt) IsAccepted() bool { return a.Code == korvelv1.Error_UNSPECIFIED }
 

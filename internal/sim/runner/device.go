@@ -101,11 +101,6 @@ type malformedCommit struct {
 	sender string
 }
 
-type stream struct {
-	*history.Stream
-	isRunEnded bool
-}
-
 func (d *simulatedDevice) buildConfig() deviceengine.Config {
 	w, user := d.worker, d.worker.formatUserName(d.user)
 	config := deviceengine.Config{
@@ -192,17 +187,15 @@ func (d *simulatedDevice) RecordEvent(event observe.Event) {
 	defer d.streamMutex.Unlock()
 	switch event.Kind {
 	case deviceengine.EventMessage:
-		s := d.getStream(event.Group)
-		s.AddDelivery(event.Sequence, s.isRunEnded)
-		s.isRunEnded = false
+		d.getStream(event.Group).addDelivery(event.Sequence)
 	case deviceengine.EventGap:
-		s := d.getStream(event.Group)
-		s.Gaps, s.isRunEnded = append(s.Gaps, &history.Span{First: event.Sequence, Last: event.LastSequence}), true
+		entry := d.getStream(event.Group).endRun()
+		entry.Gaps = append(entry.Gaps, &history.Span{First: event.Sequence, Last: event.LastSequence})
 	case deviceengine.EventMalformedCommit:
 		d.worker.malformedCommits.Store(malformedCommit{int(event.Group), event.Sender}, true)
 	case deviceengine.EventJoined, deviceengine.EventRemoved:
 		if s := d.streams[event.Group]; s != nil {
-			s.isRunEnded = true
+			s.endRun()
 		}
 	}
 }
@@ -213,7 +206,7 @@ func (d *simulatedDevice) getStream(group uint64) *stream {
 		d.streams = map[uint64]*stream{}
 	}
 	if d.streams[group] == nil {
-		d.streams[group] = &stream{Stream: &history.Stream{Device: uint32(d.index), Group: group}}
+		d.streams[group] = &stream{}
 	}
 	return d.streams[group]
 }
@@ -224,12 +217,14 @@ func (d *simulatedDevice) recordFinalState(entry *history.Device, states []obser
 	d.streamMutex.Lock()
 	defer d.streamMutex.Unlock()
 	for _, state := range states {
-		s := d.getStream(state.Group)
+		s := d.getStream(state.Group).endRun()
 		s.Sequence, s.Epoch, s.Authenticator = state.Sequence, state.Epoch, state.Authenticator
 	}
 	entries := &history.History{Devices: []*history.Device{entry}}
-	for _, s := range d.streams {
-		entries.Streams = append(entries.Streams, s.Stream)
+	for group, s := range d.streams {
+		recorded := s.endRun()
+		recorded.Device, recorded.Group = uint32(d.index), group
+		entries.Streams = append(entries.Streams, recorded)
 	}
 	d.worker.recorder.Record(entries)
 	d.streams = nil

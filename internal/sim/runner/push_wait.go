@@ -124,7 +124,7 @@ func waitForFollowers(ctx context.Context, followers []*follower, tails map[devi
 	for _, f := range followers {
 		f.streamMutex.Lock()
 		for id := range f.cursors {
-			f.getStream(observe.GetGroupKey(id[:])).StalledSequence = tails[id].lastMessageSequence
+			f.getStream(observe.GetGroupKey(id[:])).endRun().StalledSequence = tails[id].lastMessageSequence
 		}
 		f.streamMutex.Unlock()
 	}

@@ -27,7 +27,7 @@ func TestOnlyAFollowerThatStopsAdvancingIsStalled(t *testing.T) {
 		if err := waitForFollowers(t.Context(), []*follower{slow, stalled}, tails); err != nil {
 			t.Fatal(err)
 		}
-		if first, second := slow.getStream(0).StalledSequence, stalled.getStream(0).StalledSequence; first != 0 || second != lastMessageSequence {
+		if first, second := slow.getStream(0).endRun().StalledSequence, stalled.getStream(0).endRun().StalledSequence; first != 0 || second != lastMessageSequence {
 			t.Errorf("stalled sequences are %d and %d, expected 0 and %d", first, second, lastMessageSequence)
 		}
 	})

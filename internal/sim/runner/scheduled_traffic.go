@@ -46,11 +46,6 @@ func (d *simulatedDevice) listGroups(isSelected func(group uint64) bool) []devic
 func (d *simulatedDevice) mayLackMessage(group uint64) bool {
 	d.streamMutex.Lock()
 	defer d.streamMutex.Unlock()
-	var receivedCount uint64
-	if s := d.streams[group]; s != nil {
-		for _, run := range s.Runs {
-			receivedCount += run.Count
-		}
-	}
+	receivedCount := d.streams[group].countDeliveries()
 	return receivedCount < d.worker.scheduled.maxMessageCounts[group] || d.worker.plan.FindGroup(group) == nil
 }
