@@ -38,6 +38,8 @@ type Result struct {
 	Revocations     []RevocationResult
 	// GapCounts counts the messages inside gaps, once for each device.
 	GapCounts map[GapCause]uint64
+	// SealedSends has the durations of the sends that a seal delayed.
+	SealedSends *history.Histogram
 }
 
 type deviceGroup struct {
@@ -143,6 +145,7 @@ func (r *run) checkPartition(h *history.History) *Result {
 	c.checkObservations()
 	c.checkGenerations()
 	c.checkStreams()
+	c.SealedSends = measureSealedSends(h.Attempts)
 	for _, revocation := range r.common.Revocations {
 		c.Revocations = append(c.Revocations, c.checkRevocation(revocation))
 	}

@@ -28,6 +28,7 @@ func Build(h *history.History, result *check.Result) *Report {
 	}
 	r.addTotals(h.Summaries)
 	r.addSaturation(h.Summaries)
+	r.Traffic.SealedSendMs = computeQuantiles(cmp.Or(result.SealedSends, &history.Histogram{}))
 	convertToSeconds := func(time int64) float64 { return float64(time-h.Summaries[0].Measured.GetStart()) / 1e6 }
 	for index, revocation := range h.Revocations {
 		r.Revocations = append(r.Revocations, buildRevocation(revocation, result.Revocations[index]))

@@ -110,6 +110,8 @@ type Traffic struct {
 	Failures            map[string]uint64 `json:"failures"`
 	RequestCounts       map[string]uint64 `json:"requests"`
 	SupersededCount     int               `json:"superseded_requests"`
+	// SealedSendMs runs from a message that a sealed group refused until its acknowledgement.
+	SealedSendMs Quantiles `json:"sealed_send_ms"`
 	LatencySummary
 }
 

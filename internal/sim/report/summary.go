@@ -17,6 +17,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	fmt.Fprintf(output, "traffic: %.0f messages/s, %.0f commits/s, %.0f deliveries/s, %d failed, %d superseded\n",
 		t.MessagesPerSecond, t.CommitsPerSecond, t.DeliveriesPerSecond, t.FailedRequestCount, t.SupersededCount)
 	t.writeLines(output, "traffic")
+	if q := t.SealedSendMs; q.SampleCount > 0 {
+		fmt.Fprintf(output, "%d sends in sealed groups, p50/p99/max: %.1f/%.1f/%.1f ms\n", q.SampleCount, q.P50, q.P99, q.Max)
+	}
 	r.Probe.writeLines(output, fmt.Sprintf("probe (%d failed)", r.Probe.FailureCount))
 	for _, f := range r.Faults {
 		fmt.Fprintf(output, "fault %q of nodes %v from %.1f to %.1f s: latency normal %.1f s after its start and %.1f s after its end\n",
