@@ -26,6 +26,15 @@ func (h *Handshake) SuggestsBlankTree(memberCount int) bool {
 		measurePathCiphertexts(commit.Path) > 2*bits.Len(uint(memberCount))*pathCiphertextBytes
 }
 
+// EstimatePushBytes approximates the bytes that deliver the commit h to one device of each member.
+func (h *Handshake) EstimatePushBytes(memberCount int) int {
+	memberBytes := len(h.encoded)
+	if len(h.request.AbridgedSignature) > 0 {
+		memberBytes -= measurePathCiphertexts(h.message.Public.Commit.Path)
+	}
+	return len(h.encoded) + memberCount*memberBytes
+}
+
 // ListFillCandidates returns evenly spaced users whose commit would gain at least half as much as the best
 // one's, or none if the tree is full enough.
 func (e *Epoch) ListFillCandidates() ([]string, error) {

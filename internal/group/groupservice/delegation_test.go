@@ -241,6 +241,18 @@ func TestSiblingWithAnExpiredBacklogGetsNoSigningContext(t *testing.T) {
 	})
 }
 
+// commitCollection uses the turn in the first of replies, and expects its commit to answer the others.
+func (f *fixture) commitCollection(committer *grouptest.Member, replies []<-chan *korvelv1.Response) {
+	f.Helper()
+	turn := (<-replies[0]).GetCommit().GetConflict()
+	commit := f.buildInvitedCommit(invitation{&korvelv1.CommitInvitation{Proposals: turn.Proposals}, committer})
+	commit.Invited = false
+	sequence := f.requireSuccess(committer, commit).GetCommit().Sequence
+	for _, responses := range replies[1:] {
+		f.requireSequence(<-responses, sequence)
+	}
+}
+
 func TestDelegationsOfARecallShareOneCommit(t *testing.T) {
 	const ownerCount, arrivalInterval = 6, 100 * time.Millisecond
 	for _, absentCount := range []int{0, 2} {
@@ -255,15 +267,9 @@ func TestDelegationsOfARecallShareOneCommit(t *testing.T) {
 				_, responses := f.startDelegation(owner)
 				replies = append(replies, responses)
 			}
-			committer, turn := f.members[1], (<-replies[0]).GetCommit().GetConflict()
-			commit := f.buildInvitedCommit(invitation{&korvelv1.CommitInvitation{Proposals: turn.Proposals}, committer})
-			commit.Invited = false
+			f.commitCollection(f.members[1], replies)
 			if hasWaited := time.Since(start) > ownerCount*arrivalInterval; hasWaited != (absentCount > 0) {
 				f.Fatalf("with %d absent users the turn came after %v", absentCount, time.Since(start))
-			}
-			sequence := f.requireSuccess(committer, commit).GetCommit().Sequence
-			for _, responses := range replies[1:] {
-				f.requireSequence(<-responses, sequence)
 			}
 			f.requireAgreement()
 		})

@@ -59,7 +59,7 @@ type fillQueue struct {
 func (c *handshakeCall) queueTreeFill() {
 	memberCount := c.admission.Next.Public.Tree().MemberCount()
 	if c.isInvited && !c.carriesRefresh {
-		byteCount := memberCount * len(c.admission.Command.Record.Body)
+		byteCount := c.handshake.EstimatePushBytes(memberCount)
 		c.fillBudget.pauseFor(time.Duration(byteCount) * (time.Second / fillBytesPerSecond))
 	} else if !c.handshake.SuggestsBlankTree(memberCount) {
 		return

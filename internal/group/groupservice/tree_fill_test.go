@@ -1,9 +1,16 @@
 package groupservice
 
 import (
+	"crypto/ed25519"
+	"flag"
 	"testing"
 	"time"
+
+	"korvel.example/korvel/internal/group/grouptest"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
+
+var fillMemberCount = flag.Int("fill-members", 128, "size of the group whose tree is filled")
 
 // measureMeanCommit samples every seventh member.
 func (f *fixture) measureMeanCommit() int {
@@ -16,23 +23,53 @@ func (f *fixture) measureMeanCommit() int {
 	return byteCount / sampleCount
 }
 
-func TestInvitedCommitsFillABlankTree(t *testing.T) {
-	const memberCount = 128
-	runWithGroup(t, memberCount, func(f *fixture) {
-		blankBytes, commitCount := f.measureMeanCommit(), 0
+// acceptFillInvitations returns the number of filling commits and the time until the last.
+func (f *fixture) acceptFillInvitations() (commitCount int, duration time.Duration) {
+	for start := time.Now(); time.Since(start) < duration+time.Minute; time.Sleep(fillInterval) {
+		for _, invited := range f.gateway.takeInvitations() {
+			request := f.buildInvitedCommit(invited)
+			request.AbridgedSignature = make([]byte, ed25519.SignatureSize) // Only receivers verify it.
+			f.requireSuccess(invited.member, request)
+			commitCount, duration = commitCount+1, time.Since(start)
+		}
+	}
+	return commitCount, duration
+}
+
+// recallMembers refreshes the leaves of owners in one commit.
+func (f *fixture) recallMembers(owners []*grouptest.Member) {
+	f.syncMembers(owners...)
+	for _, owner := range owners {
+		f.sealMember(owner, 1)
+	}
+	var replies []<-chan *korvelv1.Response
+	for _, owner := range owners {
+		_, responses := f.startDelegation(owner)
+		replies = append(replies, responses)
+	}
+	f.commitCollection(owners[0], replies)
+}
+
+func TestInvitedCommitsFillABlankTreeAndRefillItAfterARecall(t *testing.T) {
+	runWithGroup(t, *fillMemberCount, func(f *fixture) {
 		f.gateway.connectMembers(f.members...)
-		for range memberCount {
-			time.Sleep(time.Second)
-			for _, invited := range f.gateway.takeInvitations() {
-				f.requireSuccess(invited.member, f.buildInvitedCommit(invited))
-				commitCount++
+		requireFill := func() {
+			f.Helper()
+			blankBytes := f.measureMeanCommit()
+			commitCount, duration := f.acceptFillInvitations()
+			filledBytes := f.measureMeanCommit()
+			f.Logf("%d commits in %v cut the mean commit from %d to %d bytes", commitCount, duration, blankBytes, filledBytes)
+			if commitCount > len(f.members)/8 || filledBytes > blankBytes/3 {
+				f.Fatal("expected an eighth of the members to cut it at least threefold")
 			}
 		}
-		filledBytes := f.measureMeanCommit()
-		f.Logf("%d commits cut the mean commit from %d to %d bytes", commitCount, blankBytes, filledBytes)
-		if commitCount > memberCount/8 || filledBytes > blankBytes/3 {
-			f.Fatal("expected an eighth of the members to cut it at least threefold")
+		requireFill()
+		var owners []*grouptest.Member
+		for index := 0; index < len(f.members); index += 5 {
+			owners = append(owners, f.members[index])
 		}
+		f.recallMembers(owners)
+		requireFill()
 	})
 }
 
