@@ -109,7 +109,7 @@ func TestAdminCommands(t *testing.T) {
 
 	h.requireNoError(h.Cluster.Nodes()[0].Kill())
 	path := writeRevocationFile(t, "absent,laptop\nama,laptop\nkofi,laptop\n")
-	h.runAdmin(adminExitNotFound, "absent.*failed.*\nama.*done.*\nkofi.*done", "revoke", "--file", path, "--watch")
+	h.runAdmin(adminExitNotFound, "absent.*failed.*\nama.*done.*\nkofi.*done.* sealed", "revoke", "--file", path, "--watch")
 	h.runAdmin(adminExitInvalid, "^$", "deactivate", "kofi")
 	h.runAdmin(0, "deactivated", "deactivate", "kofi", "--yes")
 	h.runAdmin(0, "deactivated +administrator admin", "audit", "kofi")

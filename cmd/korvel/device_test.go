@@ -74,6 +74,7 @@ func TestDeviceCommands(t *testing.T) {
 	runCommand("laptop", "remove", group, "esi")
 	requireSubstring(runCommand("phone", "revoke", "laptop", "--json"), `"done":true`)
 	requireSubstring(runCommand("phone", "status", "laptop"), "membership changes  2")
+	requireSubstring(runCommand("phone", "status", "laptop"), "\nsealed              true")
 	changeID := strings.Fields(strings.Split(runCommand("phone", "changes", "laptop"), "\n")[1])[0]
 	requireSubstring(runCommand("phone", "undo", "laptop", changeID), "mallory  undone")
 	requireSubstring(runCommand("phone", "undo", "laptop", "--all", "--since", "1h"), group+` must add "esi" again`)
