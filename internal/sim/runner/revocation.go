@@ -123,9 +123,9 @@ func (r *revocation) runScenario(ctx context.Context, reportTime time.Time, heal
 		defer t.sessions.close()
 		r.reportError("copy stolen state", t.copyStolenState())
 	}
-	r.reportError("send control probes", r.sendControlProbes(ctx))
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	r.awaitControlProbes(ctx, reportTime, &tasks)
 	for _, t := range r.thefts {
 		listReader := r.newAdministrator()
 		if !t.prepareReport(ctx, reportTime, listReader) {

@@ -110,13 +110,29 @@ func (t *theft) copyStolenState() (err error) {
 	return err
 }
 
+// awaitControlProbes returns once all control probes are acknowledged or, after reportTime, once one is.
+// The check needs one, and the slowest would delay a report until an overload has ended.
+func (r *revocation) awaitControlProbes(ctx context.Context, reportTime time.Time, tasks *sync.WaitGroup) {
+	sending, finishSending := context.WithCancel(ctx)
+	awaitingFirst, finishFirst := context.WithCancel(sending)
+	tasks.Go(func() {
+		defer finishSending()
+		r.reportError("send control probes", r.sendControlProbes(ctx, finishFirst))
+	})
+	sleepUntil(sending, reportTime)
+	<-awaitingFirst.Done()
+}
+
 // sendControlProbes sends the messages that the copies of the stolen devices must decrypt.
-func (r *revocation) sendControlProbes(ctx context.Context) error {
+func (r *revocation) sendControlProbes(ctx context.Context, handleAcknowledgement func()) error {
 	ctx, cancel := context.WithTimeout(ctx, r.worker.Workload.Duration.Duration+operationTimeout)
 	defer cancel()
 	var probes errgroup.Group
 	for _, group := range r.Groups[max(len(r.Groups)-controlProbeCount, 0):] {
-		probes.Go(func() error { return r.sendControlProbe(ctx, group) })
+		probes.Go(func() error {
+			defer handleAcknowledgement()
+			return r.sendControlProbe(ctx, group)
+		})
 	}
 	return probes.Wait()
 }
