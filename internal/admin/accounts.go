@@ -15,6 +15,7 @@ import (
 	"korvel.example/korvel/internal/account/accountservice"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -69,6 +70,7 @@ func (s *Server) callAccount(ctx context.Context, user string, request *korvelv1
 
 // RevokeDevice implements korvelgrpc.AdminServer.
 func (s *Server) RevokeDevice(ctx context.Context, request *korvelv1.RevokeDeviceRequest) (*korvelv1.RevocationStatus, error) {
+	ctx = traffic.WithPreemption(traffic.WithClass(ctx, traffic.Revocation))
 	body := &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: request.DeviceKey}}
 	if _, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: body}); err != nil {
 		return nil, err
@@ -78,6 +80,7 @@ func (s *Server) RevokeDevice(ctx context.Context, request *korvelv1.RevokeDevic
 
 // GetRevocation implements korvelgrpc.AdminServer.
 func (s *Server) GetRevocation(ctx context.Context, request *korvelv1.GetDeviceRevocationRequest) (*korvelv1.RevocationStatus, error) {
+	ctx = traffic.WithClass(ctx, traffic.Revocation)
 	body := &korvelv1.Request_GetRevocation{GetRevocation: &korvelv1.GetRevocationRequest{
 		DeviceKey: request.DeviceKey, ListPending: request.ListPending, CountChanges: request.CountChanges,
 	}}
@@ -87,6 +90,7 @@ func (s *Server) GetRevocation(ctx context.Context, request *korvelv1.GetDeviceR
 
 // GetAccount implements korvelgrpc.AdminServer.
 func (s *Server) GetAccount(ctx context.Context, request *korvelv1.GetAccountRequest) (*korvelv1.AccountSummary, error) {
+	ctx = traffic.WithClass(ctx, traffic.Revocation)
 	caller, err := s.authorizeCaller(ctx, request.User, request)
 	if err != nil {
 		return nil, err
@@ -101,6 +105,7 @@ func (s *Server) GetAccount(ctx context.Context, request *korvelv1.GetAccountReq
 
 // DeactivateAccount implements korvelgrpc.AdminServer.
 func (s *Server) DeactivateAccount(ctx context.Context, request *korvelv1.DeactivateAccountRequest) (*korvelv1.AccountSummary, error) {
+	ctx = traffic.WithPreemption(traffic.WithClass(ctx, traffic.Revocation))
 	caller, err := s.authorizeCaller(ctx, request.User, request)
 	if err != nil {
 		return nil, err
