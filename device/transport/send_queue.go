@@ -64,7 +64,7 @@ type sendQueue struct {
 }
 
 func newSendQueue() sendQueue {
-	return sendQueue{pending: map[uint64]pendingRequest{}, window: traffic.NewWindow(traffic.DeviceLinkPolicy)}
+	return sendQueue{pending: map[uint64]pendingRequest{}, window: traffic.NewWindow(traffic.KindDeviceLink)}
 }
 
 // addRequest assigns request an ID and returns the channel that receives its response.

@@ -225,6 +225,9 @@ func (n *Node) refreshTopology() error {
 			return err
 		}
 		statistics := n.host.GetStatistics()
+		if n.speed.verdict.Load().HasSlowResource() {
+			n.meter = utilizationMeter{} // It is idle without its work, and would attract that of other nodes.
+		}
 		report.IsDiskFull, report.Utilization = statistics.IsDiskFull, n.meter.measureUtilization(statistics.CongestedDuration)
 	}
 	var update topologyUpdate

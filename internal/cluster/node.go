@@ -82,7 +82,6 @@ func Start(config Config) (*Node, error) {
 	n.transport.StartAccepting(config.Listener)
 	n.goroutines.Go(n.runMembership)
 	n.goroutines.Go(n.speed.runChecks)
-	n.goroutines.Go(func() { n.speed.stalls.Run(n.ctx) })
 	return n, nil
 }
 
@@ -159,6 +158,12 @@ func (n *Node) IsIsolated() bool { return n.transport.IsIsolated() }
 
 // GetLink returns the budget of everything that the node sends.
 func (n *Node) GetLink() *traffic.Link { return n.transport.GetLink() }
+
+// IsPreempted reports whether a revocation waits for the processors of this node, or of the leader of id.
+func (n *Node) IsPreempted(id shard.ID) bool {
+	return n.transport.GetProcessorMeter().GetState().IsPreempting ||
+		n.transport.GetProcessorState(n.router.routes[id].getLeader()).IsPreempting
+}
 
 // ExchangePushLag is peer.Transport.ExchangePushLag.
 func (n *Node) ExchangePushLag(lag time.Duration) time.Duration {

@@ -185,11 +185,13 @@ func (r *route) scheduleSearch(delay time.Duration) {
 	})
 }
 
-func (r *route) hasLeader() bool {
+func (r *route) getLeader() shard.NodeID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.leader != 0
+	return r.leader
 }
+
+func (r *route) hasLeader() bool { return r.getLeader() != 0 }
 
 func (r *route) probeTargets() {
 	if topology := r.node.topology.Load(); topology != nil {

@@ -20,6 +20,9 @@ const (
 	callTimeoutTicks    = 50
 )
 
+// preemptiveTagFlag lies between the shard and the method in the tag of a methodShardRequest.
+const preemptiveTagFlag = 1 << 31
+
 // router implements shard.Router.
 type router struct {
 	node   *Node
@@ -51,6 +54,10 @@ func (r *router) CallAsync(ctx context.Context, id shard.ID, method shard.Method
 	default:
 		message := peer.Message{Method: methodShardRequest, Tag: uint64(id)<<32 | uint64(method), Payload: payload}
 		message.Lane, message.Deadline = peer.SelectCallLane(traffic.GetClass(ctx)), traffic.GetDeadline(ctx)
+		if traffic.IsPreemptive(ctx) {
+			message.Tag |= preemptiveTagFlag
+			r.node.transport.GetProcessorMeter().RecordPreemptiveRequest()
+		}
 		message.Trace = tracing.EncodeParent(ctx)
 		holdTicks := int(traffic.GetHoldTime(ctx) / callMonitorInterval)
 		route.startCall(&call{ctx: ctx, message: message, callback: callback, ageTicks: -holdTicks})
@@ -62,6 +69,9 @@ func (r *router) handleShardRequest(from shard.NodeID, message peer.Message, rep
 	if span != nil {
 		span.SetAttribute("korvel.shard", id.String())
 		reply = tracing.EndBeforeCallback(span, reply)
+	}
+	if message.Tag&preemptiveTagFlag != 0 {
+		r.node.transport.GetProcessorMeter().RecordPreemptiveRequest()
 	}
 	request := r.buildRequest(from, shard.Method(message.Tag), message, reply)
 	if request.Deadline.HasPassed() {

@@ -23,7 +23,6 @@ const (
 // speedMonitor gives a slowness.Detector its inputs, and moves the leaderships of a slow node.
 type speedMonitor struct {
 	node       *Node
-	stalls     resourceusage.StallMeter
 	verdict    atomic.Pointer[slowness.Verdict]
 	peerSpeeds sync.Map // shard.NodeID to peerSpeeds
 }
@@ -63,9 +62,10 @@ func (m *speedMonitor) takeSample() slowness.Sample {
 	link := m.node.GetLink().GetStatistics()
 	sample := slowness.Sample{
 		Time: traffic.ReadClock(), LinkWaitDuration: link.TotalWaitDuration,
-		SentBytes:   link.GrantedBytes + int64(m.node.transport.GetStatistics().UnlimitedBytes),
-		RunDuration: resourceusage.ReadRunDuration(), StallDuration: m.stalls.GetStallDuration(),
-		CoreCount: runtime.GOMAXPROCS(0), CalibrationDuration: resourceusage.TimeCalibration(),
+		SentBytes:     link.GrantedBytes + int64(m.node.transport.GetStatistics().UnlimitedBytes),
+		RunDuration:   resourceusage.ReadRunDuration(),
+		StallDuration: m.node.transport.GetProcessorMeter().GetStallDuration(),
+		CoreCount:     runtime.GOMAXPROCS(0), CalibrationDuration: resourceusage.TimeCalibration(),
 	}
 	if m.node.host != nil {
 		host := m.node.host.GetStatistics()

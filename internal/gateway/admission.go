@@ -5,6 +5,7 @@ import (
 	"runtime"
 
 	"korvel.example/korvel/internal/gateway/flowcontrol"
+	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -55,6 +56,6 @@ func (g *Gateway) admitRequest(ticket *flowcontrol.Ticket, request flowcontrol.R
 // shedRequest counts a refusal and returns its error.
 func (g *Gateway) shedRequest(limit, message string) *korvelv1.Error {
 	g.metrics.shedRequests.WithLabelValues(limit).Inc()
-	retryAfter := uint32(flowcontrol.RetryDelay.Milliseconds())
+	retryAfter := uint32(traffic.RetryDelay.Milliseconds())
 	return &korvelv1.Error{Code: korvelv1.Error_OVERLOADED, Message: message, RetryAfterMs: retryAfter}
 }

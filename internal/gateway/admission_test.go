@@ -8,14 +8,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"korvel.example/korvel/internal/gateway/flowcontrol"
 	"korvel.example/korvel/internal/gateway/session"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-var smallLimits = Limits{MaxRequestBytes: 512 * flowcontrol.RequestOverheadBytes}
+var smallLimits = Limits{MaxRequestBytes: 512 * traffic.RequestOverheadBytes}
 
 // sendUntilRefused sends to the groups that selectGroup returns, whose shards must not reply.
 func (s *testSession) sendUntilRefused(selectGroup func() groupID) *korvelv1.Response {
@@ -248,7 +248,7 @@ func TestReadsAreShedOnlyAtTheirDeadline(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 		const servedCount = int(6 * time.Second / controlInterval)
 		var sessions []*testSession
-		for index := range 3 * flowcontrol.InitialWindowCount {
+		for index := range 3 * traffic.InitialWindowCount {
 			sessions = append(sessions, connectClient(t, g).openSession(fmt.Sprint("user", index)))
 		}
 		replies, lastID := b.holdReplies(servicepb.MethodDeviceRequest), uint64(0)
@@ -261,7 +261,7 @@ func TestReadsAreShedOnlyAtTheirDeadline(t *testing.T) {
 			(<-replies)()
 		}
 		synctest.Wait()
-		if count := int(g.flow.GetPoolBytes(flowcontrol.Read) / flowcontrol.RequestOverheadBytes); count != len(sessions)-servedCount {
+		if count := int(g.flow.GetPoolBytes(traffic.KindRead) / traffic.RequestOverheadBytes); count != len(sessions)-servedCount {
 			t.Fatalf("%d reads are unanswered, expected %d", count, len(sessions)-servedCount)
 		}
 		sessions[len(sessions)-1].expectResponseCode(lastID, korvelv1.Error_OVERLOADED)
@@ -271,7 +271,7 @@ func TestReadsAreShedOnlyAtTheirDeadline(t *testing.T) {
 // fillWindow makes heavy occupy every slot of testGroup's window, and queue as many requests again.
 func fillWindow(b *backend, heavy *testSession) (replies <-chan func(), lastID uint64) {
 	replies = b.holdReplies(servicepb.MethodDeviceRequest)
-	for range 2 * flowcontrol.InitialWindowCount {
+	for range 2 * traffic.InitialWindowCount {
 		lastID = heavy.sendRequest(buildSend(testGroup, 1))
 	}
 	synctest.Wait()
@@ -290,8 +290,8 @@ func TestWindowServesLightSessionFirstAndShedsAfterTimeout(t *testing.T) {
 		synctest.Wait()
 		(<-replies)()
 		synctest.Wait()
-		if served := b.listServed(); len(served) != flowcontrol.InitialWindowCount+1 || served[flowcontrol.InitialWindowCount].Caller.User != sessions[1].user {
-			t.Errorf("%d requests were served, expected the light session's as number %d", len(served), flowcontrol.InitialWindowCount+1)
+		if served := b.listServed(); len(served) != traffic.InitialWindowCount+1 || served[traffic.InitialWindowCount].Caller.User != sessions[1].user {
+			t.Errorf("%d requests were served, expected the light session's as number %d", len(served), traffic.InitialWindowCount+1)
 		}
 		sessions[0].expectResponseCode(lastID, korvelv1.Error_OVERLOADED)
 	})
@@ -306,8 +306,8 @@ func TestQueuedRequestOfRevokedDeviceIsNotServed(t *testing.T) {
 		synctest.Wait()
 		(<-replies)()
 		stolen.expectResponseCode(lastID, korvelv1.Error_DEVICE_REVOKED)
-		if count := len(b.listServed()); count != flowcontrol.InitialWindowCount {
-			t.Errorf("%d requests were served, expected %d", count, flowcontrol.InitialWindowCount)
+		if count := len(b.listServed()); count != traffic.InitialWindowCount {
+			t.Errorf("%d requests were served, expected %d", count, traffic.InitialWindowCount)
 		}
 	})
 }

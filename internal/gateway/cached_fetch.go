@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/gateway/flowcontrol"
+	"korvel.example/korvel/internal/traffic"
 	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -52,7 +53,7 @@ func (s *clientSession) serveFromCache(r request, finish func(responseBytes int)
 		fetched = wirefield.AppendMessage(fetched, fieldFetchedRecords, record, nil)
 	}
 	call := &localCall{session: s, id: r.id, finish: finish}
-	admission := flowcontrol.Request{Kind: flowcontrol.Subscription, Session: &s.usage, ByteCount: len(fetched)}
+	admission := flowcontrol.Request{Kind: traffic.KindSubscription, Session: &s.usage, ByteCount: len(fetched)}
 	if refusal := s.connection.gateway.admitRequest(&call.ticket, admission); refusal != nil {
 		s.connection.outbox.sendError(r.id, refusal)
 		finish(0)

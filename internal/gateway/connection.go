@@ -201,13 +201,13 @@ func (c *connection) handleRequest(r request) *korvelv1.Error {
 			c.shedAuthentication, c.shedTime = refusal, readClock()
 		}
 		return refusal
-	case s == nil && readClock()-c.shedTime < 2*flowcontrol.RetryDelay:
+	case s == nil && readClock()-c.shedTime < 2*traffic.RetryDelay:
 		return c.shedAuthentication // UNAVAILABLE would make the client leave this node
 	case s == nil:
 		return errSessionClosed
 	case r.kind.name == "subscribe":
 		return s.subscribe(r)
-	case s.selectFlowKind(r) == flowcontrol.Read:
+	case s.selectFlowKind(r) == traffic.KindRead:
 		s.submitRead(r)
 		return nil
 	case len(r.groupID) > 0:
@@ -241,7 +241,7 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 	s := &clientSession{connection: c, id: r.sessionID, acceptsHomes: input.AcceptsHomeAddresses}
 	s.Owner, s.User, s.DeviceKey, s.HandlesDeposits = s, input.User, input.DeviceKey, input.HandlesDeposits
 	var ticket flowcontrol.Ticket
-	admission := flowcontrol.Request{Kind: flowcontrol.Authentication, Session: &s.usage, ByteCount: authenticationBytes}
+	admission := flowcontrol.Request{Kind: traffic.KindAuthentication, Session: &s.usage, ByteCount: authenticationBytes}
 	if refusal := g.admitRequest(&ticket, admission); refusal != nil {
 		return refusal
 	}

@@ -54,7 +54,8 @@ type Config struct {
 	IsIsolated func() bool
 	// IsSlow, if set, reports whether clients should move because the node is much slower than its peers.
 	IsSlow func() bool
-	// ExchangePushLag is that of flowcontrol.Config.
+	// ExchangePushLag and IsPreempted are those of flowcontrol.Config.
+	IsPreempted     func(shard.ID) bool
 	ExchangePushLag func(time.Duration) time.Duration
 	// MaxPushDelay is the time for which a heavily loaded gateway batches the pushes to a connection.
 	MaxPushDelay time.Duration
@@ -108,6 +109,7 @@ func Start(config Config) *Gateway {
 	g.flow = flowcontrol.NewController(flowcontrol.Config{
 		Layout: g.layout, MaxBytes: g.limits.MaxRequestBytes, Link: g.link,
 		CountPushes: func() (int64, int64) { return g.hub.CountPushes() }, ExchangePushLag: config.ExchangePushLag,
+		IsPreempted: config.IsPreempted,
 	})
 	g.metrics, g.chunks, g.flusher = newMetrics(), newChunkCache(), newFlusher()
 	g.meters, _ = lru.New[meterKey, *byteMeter](maxByteMeters)

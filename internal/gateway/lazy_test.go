@@ -89,14 +89,14 @@ func TestHeldCommitsArePushedAtOnceToARefreshingUser(t *testing.T) {
 func runWithFullLink(t *testing.T, test func(t *testing.T, b *backend, g *Gateway, releaseLink func())) {
 	synctest.Test(t, func(t *testing.T) {
 		var link *traffic.Link
-		link = traffic.NewLink(traffic.NodeLinkPolicy, func(probe traffic.Probe) {
+		link = traffic.NewLink(traffic.KindNodeLink, func(probe traffic.Probe) {
 			time.AfterFunc(3*time.Millisecond, func() { link.DiscardProbe(probe) })
 		})
 		ctx, releaseLink := context.WithCancel(t.Context())
 		for range 3 {
 			go func() {
 				for granted := make(chan struct{}, 1); ctx.Err() == nil; {
-					if !link.RequestWrite(traffic.QueueBulk, int(traffic.NodeLinkPolicy.InitialSize), func() { granted <- struct{}{} }) {
+					if !link.RequestWrite(traffic.QueueBulk, int(traffic.KindNodeLink.GetPolicy().Window.InitialSize), func() { granted <- struct{}{} }) {
 						select {
 						case <-granted:
 						case <-ctx.Done():

@@ -2,8 +2,7 @@ package gateway
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-
-	"korvel.example/korvel/internal/gateway/flowcontrol"
+	"korvel.example/korvel/internal/traffic"
 )
 
 type metrics struct {
@@ -48,7 +47,7 @@ func (g *Gateway) ListCollectors() []prometheus.Collector {
 	newGauge := func(name, help string, getValue func() int64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
 	}
-	newPoolGauge := func(name, help string, kind flowcontrol.Kind) prometheus.Collector {
+	newPoolGauge := func(name, help string, kind traffic.Kind) prometheus.Collector {
 		options := prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}
 		return prometheus.NewGaugeFunc(options, func() float64 { return float64(g.flow.GetPoolBytes(kind)) })
 	}
@@ -58,8 +57,8 @@ func (g *Gateway) ListCollectors() []prometheus.Collector {
 		newGauge("connections", "Open client connections.", g.socketCount.Load),
 		newGauge("input_bytes", "Partly received large frames.", g.inputBytes.Load),
 		newGauge("sessions", "Open device sessions.", g.sessions.CountSessions),
-		newPoolGauge("request_bytes", "Cost of the ordinary requests in flight.", flowcontrol.Message),
-		newPoolGauge("subscription_bytes", "Cost of the subscriptions that wait for verification.", flowcontrol.Subscription),
+		newPoolGauge("request_bytes", "Cost of the ordinary requests in flight.", traffic.KindMessage),
+		newPoolGauge("subscription_bytes", "Cost of the subscriptions that wait for verification.", traffic.KindSubscription),
 		newGauge("output_bytes", "Queued output of all connections.", g.outputBytes.Load),
 	)
 }

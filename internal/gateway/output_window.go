@@ -58,7 +58,7 @@ func (o *outbox) acknowledgeOutput(offset uint64) {
 	defer o.mutex.Unlock()
 	w, now, hadSpace := &o.window, readClock(), o.window.hasSpace()
 	if w.limit.GetSize() == 0 {
-		w.limit = traffic.NewWindow(traffic.DeviceLinkPolicy)
+		w.limit = traffic.NewWindow(traffic.KindDeviceLink)
 	}
 	w.isEnabled = true
 	for ; len(w.probes) > 0 && uint64(w.probes[0].offset) <= offset; w.probes = w.probes[1:] {

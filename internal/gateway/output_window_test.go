@@ -20,7 +20,7 @@ func TestUnacknowledgedOutputIsBoundedAndPassedByRevocation(t *testing.T) {
 		}
 		synctest.Wait()
 		s.expectCode(&korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{}}}, codeSuccess)
-		if byteCount, limit := s.receivedBytes.Load(), traffic.DeviceLinkPolicy.InitialSize*3/2; byteCount > limit {
+		if byteCount, limit := s.receivedBytes.Load(), traffic.KindDeviceLink.GetPolicy().Window.InitialSize*3/2; byteCount > limit {
 			t.Errorf("the client was sent %d bytes, expected at most %d", byteCount, limit)
 		}
 		err := <-s.serveError

@@ -12,7 +12,7 @@ func TestPushesOfAClosedConnectionAddNoLag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBackend(t)
 		g := b.startGateway(t, Config{
-			Link:            traffic.NewLink(traffic.NodeLinkPolicy, func(traffic.Probe) {}),
+			Link:            traffic.NewLink(traffic.KindNodeLink, func(traffic.Probe) {}),
 			ExchangePushLag: func(lag time.Duration) time.Duration { return lag },
 		})
 		s := connectClient(t, g).openSession("kofi")

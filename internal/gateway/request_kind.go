@@ -6,7 +6,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"korvel.example/korvel/internal/gateway/flowcontrol"
+	"korvel.example/korvel/internal/traffic"
 	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -48,18 +48,18 @@ type requestKind struct {
 	// isStored marks a request whose bytes count towards the user's quota, unless it belongs to a revocation.
 	isStored bool
 	// flowKind applies unless the request belongs to a revocation.
-	flowKind flowcontrol.Kind
+	flowKind traffic.Kind
 }
 
 var requestKinds = indexRequestKinds([]requestKind{
 	{name: "authenticate"},
 	{name: "close_session"},
 	{name: "ping"},
-	{name: "subscribe", flowKind: flowcontrol.Subscription, maxBytes: 256 << 10},
+	{name: "subscribe", flowKind: traffic.KindSubscription, maxBytes: 256 << 10},
 
 	{name: "enrol", destination: destinationOwnAccount, allowsInactive: true},
 	{name: "request_link", destination: destinationOwnAccount, allowsInactive: true},
-	{name: "get_link", destination: destinationOwnAccount, flowKind: flowcontrol.LongPoll, allowsInactive: true},
+	{name: "get_link", destination: destinationOwnAccount, flowKind: traffic.KindLongPoll, allowsInactive: true},
 	{name: "inner_commit", destination: destinationOwnAccount, maxBytes: linkRequestBytes, hasPriority: true, isStored: true},
 	{name: "inner_message", destination: destinationOwnAccount, maxBytes: largeRequestBytes, isStored: true},
 	{name: "get_inner_group", destination: destinationOwnAccount, hasPriority: true},
@@ -71,23 +71,23 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "upload_key_packages", destination: destinationOwnAccount, maxBytes: mediumRequestBytes, isStored: true},
 	{name: "claim_key_package", destination: destinationClaimedAccount},
 	{name: "count_key_packages", destination: destinationOwnAccount},
-	{name: "list_membership_changes", destination: destinationOwnAccount, flowKind: flowcontrol.Read},
+	{name: "list_membership_changes", destination: destinationOwnAccount, flowKind: traffic.KindRead},
 	{name: "undo_membership_changes", destination: destinationOwnAccount},
 
-	{name: "send", flowKind: flowcontrol.Message, destination: destinationGroup, maxBytes: messageRequestBytes, outlivesSession: true, isStored: true},
-	{name: "commit", flowKind: flowcontrol.Commit, destination: destinationGroup, isChunked: true, maxBytes: largeRequestBytes, isStored: true},
+	{name: "send", flowKind: traffic.KindMessage, destination: destinationGroup, maxBytes: messageRequestBytes, outlivesSession: true, isStored: true},
+	{name: "commit", flowKind: traffic.KindCommit, destination: destinationGroup, isChunked: true, maxBytes: largeRequestBytes, isStored: true},
 	{name: "create_group", destination: destinationGroup, isStored: true},
 	{name: "propose_update", destination: destinationGroup, isChunked: true},
-	{name: "fetch", destination: destinationGroup, isChunked: true, flowKind: flowcontrol.Read},
-	{name: "get_join", destination: destinationGroup, isChunked: true, flowKind: flowcontrol.Read},
-	{name: "get_tree", destination: destinationGroup, isChunked: true, flowKind: flowcontrol.Read},
-	{name: "get_group_info", destination: destinationGroup, isChunked: true, flowKind: flowcontrol.Read},
+	{name: "fetch", destination: destinationGroup, isChunked: true, flowKind: traffic.KindRead},
+	{name: "get_join", destination: destinationGroup, isChunked: true, flowKind: traffic.KindRead},
+	{name: "get_tree", destination: destinationGroup, isChunked: true, flowKind: traffic.KindRead},
+	{name: "get_group_info", destination: destinationGroup, isChunked: true, flowKind: traffic.KindRead},
 	{name: "leave", destination: destinationGroup},
 	{name: "cancel_rejoin", destination: destinationGroup},
 	{name: "lease_repair", destination: destinationGroup},
-	{name: "await_unseal", destination: destinationGroup, flowKind: flowcontrol.LongPoll},
+	{name: "await_unseal", destination: destinationGroup, flowKind: traffic.KindLongPoll},
 	{name: "deposit_escrow", destination: destinationGroup, maxBytes: largeRequestBytes, isStored: true},
-	{name: "get_escrow", destination: destinationGroup, flowKind: flowcontrol.Read},
+	{name: "get_escrow", destination: destinationGroup, flowKind: traffic.KindRead},
 })
 
 func indexRequestKinds(kinds []requestKind) (byNumber [64]*requestKind) {

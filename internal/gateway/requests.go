@@ -66,7 +66,7 @@ func (s *clientSession) forwardRequest(r request, finish func(responseBytes int)
 		return refusal
 	}
 	flowKind := s.selectFlowKind(r)
-	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, class: flowKind.GetClass(), finish: finish}
+	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, class: flowKind.GetPolicy().Class, finish: finish}
 	refusal = g.admitRequest(&call.ticket, flowcontrol.Request{
 		Kind: flowKind, Session: &s.usage, Shard: shardID, GroupID: r.groupID, ByteCount: len(r.encoded), Timeout: r.timeout,
 	})
@@ -74,7 +74,7 @@ func (s *clientSession) forwardRequest(r request, finish func(responseBytes int)
 		return refusal
 	}
 	// Any device can claim the priority of a first step, so only a pending revocation exempts from the quota.
-	if r.kind.isStored && (flowKind != flowcontrol.Revocation || !s.IsRefreshing() || !s.getMeter().takeFreeBytes(len(r.encoded))) {
+	if r.kind.isStored && (flowKind != traffic.KindRevocation || !s.IsRefreshing() || !s.getMeter().takeFreeBytes(len(r.encoded))) {
 		call.storedBytes = len(r.encoded)
 	}
 	// Copying the request releases its frame. The caller is appended once it is authenticated.
@@ -88,13 +88,13 @@ var fieldCommitInvited = wirefield.FindNumber(&korvelv1.CommitRequest{}, "invite
 
 // selectFlowKind limits the priority of a session without a pending revocation to a few small requests.
 // An invited commit may carry another user's refresh.
-func (s *clientSession) selectFlowKind(r request) flowcontrol.Kind {
+func (s *clientSession) selectFlowKind(r request) traffic.Kind {
 	isInvited := r.kind.name == "commit" && findEncodedField(r.body, fieldCommitInvited).varint != 0
 	isFirstStep := (r.kind.hasPriority || isInvited) &&
-		len(r.encoded) <= mediumRequestBytes && s.usage.IsWithinFairShare(flowcontrol.Revocation)
-	isRefreshStep := r.kind.flowKind != flowcontrol.Message && r.kind.flowKind != flowcontrol.LongPoll && s.IsRefreshing()
+		len(r.encoded) <= mediumRequestBytes && s.usage.IsWithinFairShare(traffic.KindRevocation)
+	isRefreshStep := r.kind.flowKind != traffic.KindMessage && r.kind.flowKind != traffic.KindLongPoll && s.IsRefreshing()
 	if isFirstStep || isRefreshStep {
-		return flowcontrol.Revocation
+		return traffic.KindRevocation
 	}
 	return r.kind.flowKind
 }
@@ -147,7 +147,7 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 		return
 	}
 	caller := s.BuildCaller()
-	caller.IsDelayed = c.ticket.GetAge() > flowcontrol.StaleAge
+	caller.IsDelayed = c.ticket.GetAge() > traffic.StaleAge
 	if c.kind.destination == destinationClaimedAccount {
 		caller.Organization = s.GetOrganization()
 	}
@@ -157,6 +157,10 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 	g := s.connection.gateway
 	c.span.AddEvent("forwarded")
 	ctx := traffic.WithDeadline(traffic.WithClass(c.span.AddToContext(g.ctx), c.class), c.ticket.GetDeadline())
+	// Every device also synchronises its account in this class.
+	if c.class == traffic.Revocation && (c.kind.name == "revoke" || s.IsRefreshing()) {
+		ctx = traffic.WithPreemption(ctx)
+	}
 	if c.kind.isChunked {
 		g.callChunked(ctx, c.shardID, servicepb.MethodChunkedRequest, payload, c.receiveReply)
 	} else {
@@ -190,7 +194,7 @@ func (c *forwardedCall) handleReply(response []byte, err error) {
 	switch s := c.session; {
 	case err != nil:
 		c.fail(servicepb.ConvertError(err))
-	case len(response) > flowcontrol.RequestOverheadBytes && s.connection.outbox.exceedsBacklog(2*responseBacklogBytes):
+	case len(response) > traffic.RequestOverheadBytes && s.connection.outbox.exceedsBacklog(2*responseBacklogBytes):
 		c.withholdResponse(s.connection.gateway.shedRequest("output", errSlowReader.Error()))
 	case c.kind.outlivesSession && !hasMissedRecords(response):
 		c.respond(response)

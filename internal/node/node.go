@@ -256,7 +256,8 @@ func (n *node) startServers(listener net.Listener) error {
 	n.gateway = gateway.Start(gateway.Config{
 		Router: n.member.Router(), Link: n.member.GetLink(), Pacer: n.member.Pacer(),
 		IsIsolated: n.member.IsIsolated, IsSlow: n.member.IsSlowForClients, ExchangePushLag: n.member.ExchangePushLag,
-		BuildHello: n.secrets.buildHello, Limits: n.computeLimits(), CoreCount: runtime.GOMAXPROCS(0),
+		IsPreempted: n.member.IsPreempted,
+		BuildHello:  n.secrets.buildHello, Limits: n.computeLimits(), CoreCount: runtime.GOMAXPROCS(0),
 		Zone: n.member.GetZone(), ClientAddress: n.config.getClientAddress(), IsGatewayOnly: n.config.GatewayOnly,
 		MaxPushDelay: cmp.Or(n.config.Service.MaxPushDelay.Duration, defaultMaxPushDelay), Retention: n.config.Service.Retention.Duration,
 	})

@@ -155,7 +155,7 @@ func (c *connection) sendReply(callID uint64, payload []byte, err error) {
 		err = newSizeError(len(payload))
 	}
 	if err == nil {
-		c.enqueueResponse(frame{Message{Payload: payload}, frameReply, callID})
+		c.enqueueResponse(frame{Message{Tag: c.transport.processor.GetState().Encode(), Payload: payload}, frameReply, callID})
 		return
 	}
 	remote, isRemote := errors.AsType[*RemoteError](err)
@@ -252,6 +252,9 @@ func (c *connection) readFrames(socket io.Reader) error {
 			f.Lane = c.lane
 			c.dispatchMessage(f.Message, f.callID)
 		case frameReply:
+			if c.path.processorState.Load() != f.Tag {
+				c.path.processorState.Store(f.Tag)
+			}
 			c.completeCall(f.callID, f.Payload, nil)
 		case frameError:
 			c.completeCall(f.callID, nil, &RemoteError{uint16(f.Method), f.Payload})

@@ -16,8 +16,8 @@ type frameType uint8
 
 const (
 	frameMessage frameType = iota + 1 // a request if callID is not zero
-	frameReply
-	frameError // Method holds RemoteError.Code
+	frameReply                        // Tag holds the sender's traffic.ProcessorState
+	frameError                        // Method holds RemoteError.Code
 	frameNoHandler
 	framePing
 	framePong // Tag holds the sender's traffic.ReadClock

@@ -18,6 +18,8 @@ const (
 	// maxReferencePeers is the number of peers over which the probes of the node's own link are spread,
 	// so that one slow or silent peer does not look like a full link.
 	maxReferencePeers = 4
+	// processorWaitCount is how often a probe waits for the processors of each node.
+	processorWaitCount = 2
 )
 
 type probeReply struct {
@@ -33,6 +35,8 @@ type path struct {
 	node              NodeID
 	link              *traffic.Link
 	pendingProbeCount atomic.Int32
+	// processorState is the encoded traffic.ProcessorState of the peer's latest reply.
+	processorState atomic.Uint64
 
 	mutex     sync.Mutex
 	estimator traffic.DelayEstimator
@@ -41,7 +45,7 @@ type path struct {
 
 func newPath(t *Transport, node NodeID) *path {
 	p := &path{transport: t, node: node}
-	p.link = traffic.NewLink(traffic.PeerLinkPolicy, func(probe traffic.Probe) { p.sendProbe(p.link, probe) })
+	p.link = traffic.NewLink(traffic.KindPeerLink, func(probe traffic.Probe) { p.sendProbe(p.link, probe) })
 	return p
 }
 
@@ -67,11 +71,31 @@ func (p *path) sendProbe(link *traffic.Link, probe traffic.Probe) {
 	})
 }
 
+// recordReply excludes the waits for processors at both ends, which fewer bytes in flight would not shorten.
 func (p *path) recordReply(probe traffic.Probe, reply probeReply) (delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.lastReply = reply
-	return p.estimator.EstimateDelay(probe.SendTime, reply.Time, traffic.ReadClock())
+	delay = p.estimator.EstimateDelay(probe.SendTime, reply.Time, traffic.ReadClock())
+	processorDelay := p.transport.processor.GetState().Delay + p.getProcessorState().Delay
+	return max(0, delay-processorWaitCount*processorDelay)
+}
+
+func (p *path) getProcessorState() traffic.ProcessorState {
+	return traffic.DecodeProcessorState(p.processorState.Load())
+}
+
+// GetProcessorMeter returns the meter of this node.
+func (t *Transport) GetProcessorMeter() *traffic.ProcessorMeter { return &t.processor }
+
+// GetProcessorState returns what the peer node reported in its latest reply, or zero.
+func (t *Transport) GetProcessorState(node NodeID) traffic.ProcessorState {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if p := t.paths[node]; p != nil {
+		return p.getProcessorState()
+	}
+	return traffic.ProcessorState{}
 }
 
 func (t *Transport) handleProbe(_ NodeID, _ Message, reply ReplyFunc) {

@@ -103,6 +103,7 @@ type Transport struct {
 	sentBytes      atomic.Uint64
 	unlimitedBytes atomic.Uint64
 	pacer          pacing.Pacer
+	processor      traffic.ProcessorMeter
 	link           *traffic.Link
 	// pushLag is for the probeReply.
 	pushLag atomic.Int64
@@ -127,10 +128,11 @@ func NewTransport(config Config) *Transport {
 	}
 	t := &Transport{config: config, outbound: map[destination]*connection{}, connections: map[*connection]struct{}{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.paths, t.link = map[NodeID]*path{}, traffic.NewLink(traffic.NodeLinkPolicy, t.probeOwnLink)
+	t.paths, t.link = map[NodeID]*path{}, traffic.NewLink(traffic.KindNodeLink, t.probeOwnLink)
 	t.references.Store(new([]*path))
 	t.RegisterHandler(methodProbe, t.handleProbe)
 	t.goroutines.Go(t.monitorConnections)
+	t.goroutines.Go(func() { t.processor.Run(t.ctx) })
 	return t
 }
 

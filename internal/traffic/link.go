@@ -36,23 +36,10 @@ const (
 	QueueCount
 )
 
-// queueWeights are the shares of a full link among the queues that have waiting writes.
-var queueWeights = [QueueCount]float64{QueuePeer: 12, QueueResponse: 4, QueuePush: 12, QueueCatchUp: 2, QueueBulk: 3}
-
 // String returns the label of q in metrics.
 func (q Queue) String() string {
 	return [QueueCount]string{"peer", "response", "push", "catch_up", "bulk"}[q]
 }
-
-// The policies of the two bottlenecks between nodes. The delay to one peer includes that of the node's
-// own link, so its target is higher: otherwise pushes to devices would displace the traffic to peers.
-var (
-	NodeLinkPolicy = WindowPolicy{13 * time.Millisecond, 16 << 10, 1 << 20, 64 << 20, 15 * time.Millisecond, false}
-	PeerLinkPolicy = WindowPolicy{60 * time.Millisecond, 32 << 10, 1 << 20, 64 << 20, 15 * time.Millisecond, false}
-)
-
-// DeviceLinkPolicy is that of each direction of a device's connection.
-var DeviceLinkPolicy = WindowPolicy{TargetDelay: 250 * time.Millisecond, MinSize: 4 << 10, InitialSize: 24 << 10, MaxSize: 16 << 20}
 
 // Probe marks a position in the bytes that a Link has granted.
 type Probe struct {
@@ -96,8 +83,8 @@ type waitingWrite struct {
 
 // NewLink returns a Link that calls sendProbe, which must not block, for each probe. The owner passes
 // the probe to AcknowledgeProbe or to DiscardProbe.
-func NewLink(policy WindowPolicy, sendProbe func(Probe)) *Link {
-	return &Link{window: NewWindow(policy), sendProbe: sendProbe}
+func NewLink(kind Kind, sendProbe func(Probe)) *Link {
+	return &Link{window: NewWindow(kind), sendProbe: sendProbe}
 }
 
 // RequestWrite reports whether byteCount bytes may be written now. Otherwise the Link calls grant, which

@@ -70,8 +70,9 @@ type windowInterval struct {
 	maxInFlight, idealSizeSum int64
 }
 
-// NewWindow returns a Window of policy.InitialSize.
-func NewWindow(policy WindowPolicy) Window {
+// NewWindow returns a Window with the policy of kind and its initial size.
+func NewWindow(kind Kind) Window {
+	policy := kind.GetPolicy().Window
 	return Window{policy: policy, size: policy.InitialSize, baseDelay: cmp.Or(policy.MaxForeignDelay, math.MaxInt64)}
 }
 

@@ -42,11 +42,17 @@ func (b *bottleneck) serve(unitCount int, latency time.Duration, finish func()) 
 	time.AfterFunc(b.busyUntil-now+latency, finish)
 }
 
+func (b *bottleneck) hasQueue() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.busyUntil-traffic.ReadClock() > time.Millisecond
+}
+
 // modelConfig gives the capacities in messages a second.
 type modelConfig struct {
-	linkCapacity, processorCapacity         int
-	peerRoundTrip                           time.Duration
-	lacksLink, lacksWindows, ignoresPushLag bool
+	linkCapacity, processorCapacity                          int
+	peerRoundTrip                                            time.Duration
+	lacksLink, lacksWindows, ignoresPushLag, lacksPreemption bool
 }
 
 // modelNode is a node with the real Controller and Link in front of a link and a processor.
@@ -57,6 +63,7 @@ type modelNode struct {
 	network, processor bottleneck
 
 	acceptedCount, deliveredCount, refusedCount atomic.Int64
+	isRevoking                                  atomic.Bool
 }
 
 func startModelNode(ctx context.Context, config modelConfig) *modelNode {
@@ -64,13 +71,14 @@ func startModelNode(ctx context.Context, config modelConfig) *modelNode {
 	n.network.unitsPerSecond = float64(config.linkCapacity * linkBytesPerMessage)
 	n.processor.unitsPerSecond = float64(config.processorCapacity)
 	if !config.lacksLink {
-		n.link = traffic.NewLink(traffic.NodeLinkPolicy, func(probe traffic.Probe) {
+		n.link = traffic.NewLink(traffic.KindNodeLink, func(probe traffic.Probe) {
 			n.transmit(64, func() { n.link.AcknowledgeProbe(probe, traffic.ReadClock()-probe.SendTime-n.peerRoundTrip) })
 		})
 	}
 	n.controller = NewController(Config{
 		Layout: modelLayout, MaxBytes: 256 << 20, Link: n.link,
 		CountPushes: func() (int64, int64) { return n.acceptedCount.Load(), n.deliveredCount.Load() },
+		IsPreempted: func(shard.ID) bool { return n.isRevoking.Load() && n.processor.hasQueue() },
 		ExchangePushLag: func(lag time.Duration) time.Duration {
 			if config.ignoresPushLag {
 				return 0
@@ -120,9 +128,9 @@ func (n *modelNode) offerMessages(rate int, duration time.Duration) (count int64
 	for start := time.Now(); time.Since(start) < duration; count++ {
 		time.Sleep(time.Duration(random.ExpFloat64() / float64(rate) * float64(time.Second)))
 		m := &modelMessage{node: n}
-		request := Request{Kind: Message, Session: new(Usage), Shard: shards[random.IntN(len(shards))], ByteCount: messageBytes}
+		request := Request{Kind: traffic.KindMessage, Session: new(Usage), Shard: shards[random.IntN(len(shards))], ByteCount: messageBytes}
 		if n.lacksWindows {
-			request.Kind = LongPoll
+			request.Kind = traffic.KindLongPoll
 		}
 		if n.controller.Admit(&m.Ticket, request) == "" {
 			m.Submit(m)
@@ -135,6 +143,8 @@ func (n *modelNode) offerMessages(rate int, duration time.Duration) (count int64
 
 // measureRevocation returns the time of one request that waits for no window.
 func (n *modelNode) measureRevocation() time.Duration {
+	n.isRevoking.Store(!n.lacksPreemption)
+	defer n.isRevoking.Store(false)
 	start, finished := time.Now(), make(chan struct{})
 	n.transmit(1000, func() { n.processor.serve(1, 0, func() { n.transmit(2000, func() { close(finished) }) }) })
 	<-finished
@@ -184,21 +194,13 @@ func TestOverloadServesCapacityAndRevocations(t *testing.T) {
 		"30 Mbit/s":     {linkCapacity: 100, processorCapacity: ample, peerRoundTrip: time.Millisecond},
 		"450 Mbit/s":    {linkCapacity: 1500, processorCapacity: ample, peerRoundTrip: 3 * time.Millisecond},
 		"distant peers": {linkCapacity: 500, processorCapacity: ample, peerRoundTrip: 80 * time.Millisecond},
+		"processors":    {linkCapacity: ample, processorCapacity: 2000, peerRoundTrip: time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if result := runOverload(t, config); result.utilization < 0.9 || result.slowdown > 2 {
 				t.Error("expected at least 0.9 of capacity, and revocations at most twice as slow")
 			}
 		})
-	}
-}
-
-// This misses the goal of twice the idle time. A queue that short cost real throughput (journal/overload.md).
-func TestProcessorOverloadKeepsTheQueueNearItsTarget(t *testing.T) {
-	result := runOverload(t, modelConfig{linkCapacity: 1_000_000, processorCapacity: 2000, peerRoundTrip: time.Millisecond})
-	const maxSlowdown = 5.0
-	if result.utilization < 0.9 || result.slowdown > maxSlowdown {
-		t.Errorf("expected at least 0.9 of capacity, and revocations at most %g times as slow", maxSlowdown)
 	}
 }
 

@@ -11,7 +11,11 @@ import (
 	"korvel.example/korvel/internal/traffic"
 )
 
-const groupBucketCount = 1 << 14
+const (
+	groupBucketCount = 1 << 14
+	// controlInterval is the resolution of the push lag and of the deadlines of waiting requests.
+	controlInterval = 100 * time.Millisecond
+)
 
 // Config configures a Controller.
 type Config struct {
@@ -24,57 +28,52 @@ type Config struct {
 	CountPushes func() (queuedCount, writtenCount int64)
 	// ExchangePushLag converts the node's push lag to that of the cluster.
 	ExchangePushLag func(time.Duration) time.Duration
+	// IsPreempted, if set, reports whether a revocation needs the processors that serve a shard.
+	IsPreempted func(shard.ID) bool
 }
 
 // Controller admits the requests of one gateway. It is safe for concurrent use.
 type Controller struct {
-	maxBytes int64
-	pushLag  pushLagMeter
-	seed     maphash.Seed
-	node     Usage
-	groups   [groupBucketCount]atomic.Int64
-	windows  map[shard.ID]*[windowKindCount]window
+	config  Config
+	pushLag pushLagMeter
+	seed    maphash.Seed
+	node    Usage
+	groups  [groupBucketCount]atomic.Int64
+	windows map[shard.ID]*[traffic.WindowedKindCount]window
 }
 
 // Usage is the cost of the admitted requests of one session. The zero value is ready for use.
-type Usage struct{ pools [poolCount]atomic.Int64 }
+type Usage struct {
+	pools [traffic.PoolCount]atomic.Int64
+}
 
 // IsWithinFairShare reports whether the session has few requests in the pool of kind.
-func (u *Usage) IsWithinFairShare(kind Kind) bool {
-	return u.pools[policies[kind].pool].Load() < fairShareBytes
+func (u *Usage) IsWithinFairShare(kind traffic.Kind) bool {
+	return u.pools[kind.GetPolicy().Pool].Load() < traffic.FairShareBytes
 }
 
 // NewController returns a Controller whose waiting requests expire while Run runs.
 func NewController(config Config) *Controller {
-	c := &Controller{maxBytes: config.MaxBytes, seed: maphash.MakeSeed(), windows: map[shard.ID]*[windowKindCount]window{}}
-	c.pushLag.Config = config
+	c := &Controller{config: config, seed: maphash.MakeSeed(), windows: map[shard.ID]*[traffic.WindowedKindCount]window{}}
+	c.pushLag.Config = &c.config
 	for _, id := range config.Layout.ListShards(shard.KindAccount, shard.KindGroup) {
-		c.windows[id] = new([windowKindCount]window)
-		for kind := range windowKindCount {
-			c.windows[id][kind].prefersNewest = policies[kind].appendsRecord
-			c.windows[id][kind].limit = traffic.NewWindow(buildWindowPolicy(policies[kind], config))
+		c.windows[id] = new([traffic.WindowedKindCount]window)
+		for kind := range traffic.WindowedKindCount {
+			w := &c.windows[id][kind]
+			w.policy, w.limit = kind.GetPolicy(), traffic.NewWindow(kind)
+			w.checkPreemption = func() bool { return config.IsPreempted != nil && config.IsPreempted(id) }
 		}
 	}
 	return c
 }
 
-func buildWindowPolicy(p policy, config Config) traffic.WindowPolicy {
-	const initialSize = InitialWindowCount * RequestOverheadBytes
-	return traffic.WindowPolicy{
-		TargetDelay: p.targetDelay, MinSize: p.minWindowCount * RequestOverheadBytes,
-		InitialSize: initialSize, MaxSize: max(initialSize, config.MaxBytes/shardDivisor), HasVariableDelay: true,
-	}
-}
-
 // Run pauses, resumes and expires waiting requests until ctx ends.
 func (c *Controller) Run(ctx context.Context) {
 	for shard.SleepContext(ctx, controlInterval) {
-		now, isBehind := traffic.ReadClock(), c.pushLag.measureClusterLag() > maxPushLag
+		now, isBehind := traffic.ReadClock(), c.pushLag.measureClusterLag() > traffic.MaxPushLag
 		for _, windows := range c.windows {
 			for kind := range windows {
-				if policies[kind].appendsRecord {
-					windows[kind].setPaused(isBehind, now)
-				}
+				windows[kind].setPushesLag(isBehind, now)
 				for _, ticket := range windows[kind].takeExpiredTickets(now) {
 					ticket.handler.ExpireRequest()
 				}
@@ -85,7 +84,7 @@ func (c *Controller) Run(ctx context.Context) {
 
 // Request describes a request to Admit.
 type Request struct {
-	Kind    Kind
+	Kind    traffic.Kind
 	Session *Usage
 	// Shard is required for a kind that has windows. GroupID is optional.
 	Shard     shard.ID
@@ -98,25 +97,25 @@ type Request struct {
 // Admit charges request to ticket, which must then be released. If a budget is exhausted, it returns the
 // name of its scope instead. A budget below its limit takes a request of any size.
 func (c *Controller) Admit(ticket *Ticket, request Request) (exhaustedScope string) {
-	p := &policies[request.Kind]
+	p := request.Kind.GetPolicy()
 	*ticket = Ticket{
-		cost: int64(request.ByteCount) + RequestOverheadBytes, arrivalTime: traffic.ReadClock(),
-		node: &c.node.pools[p.pool], session: &request.Session.pools[p.pool],
+		cost: int64(request.ByteCount) + traffic.RequestOverheadBytes, arrivalTime: traffic.ReadClock(),
+		node: &c.node.pools[p.Pool], session: &request.Session.pools[p.Pool],
 	}
-	ticket.deadline = ticket.arrivalTime + min(cmp.Or(request.Timeout, p.timeout), p.timeout)
-	if request.Kind < windowKindCount {
+	ticket.deadline = ticket.arrivalTime + min(cmp.Or(request.Timeout, p.Timeout), p.Timeout)
+	if request.Kind < traffic.WindowedKindCount {
 		ticket.window = &c.windows[request.Shard][request.Kind]
 		ticket.shard = &ticket.window.admittedBytes
 		if len(request.GroupID) > 0 {
 			ticket.group = &c.groups[maphash.Bytes(c.seed, request.GroupID)%groupBucketCount]
 		}
 	}
-	switch node, session, poolBytes := ticket.node.Load(), ticket.session.Load(), c.maxBytes/p.poolDivisor; {
-	case session >= c.maxBytes/p.sessionDivisor, session >= fairShareBytes && node >= poolBytes/2:
+	switch node, session, poolBytes := ticket.node.Load(), ticket.session.Load(), c.config.MaxBytes/p.PoolDivisor; {
+	case session >= c.config.MaxBytes/p.SessionDivisor, session >= traffic.FairShareBytes && node >= poolBytes/2:
 		return "session"
-	case ticket.group != nil && ticket.group.Load() >= c.maxBytes/groupDivisor:
+	case ticket.group != nil && ticket.group.Load() >= c.config.MaxBytes/traffic.GroupDivisor:
 		return "group"
-	case ticket.shard != nil && ticket.shard.Load() >= c.maxBytes/shardDivisor:
+	case ticket.shard != nil && ticket.shard.Load() >= c.config.MaxBytes/traffic.ShardDivisor:
 		return "shard"
 	case node >= poolBytes:
 		return "node"
@@ -127,10 +126,14 @@ func (c *Controller) Admit(ticket *Ticket, request Request) (exhaustedScope stri
 
 // IsCongested reports whether so many ordinary requests wait that further reads should stay in their
 // connections, where they hold none of the pool.
-func (c *Controller) IsCongested() bool { return c.GetPoolBytes(Read) >= c.maxBytes/shardDivisor/2 }
+func (c *Controller) IsCongested() bool {
+	return c.GetPoolBytes(traffic.KindRead) >= c.config.MaxBytes/traffic.ShardDivisor/2
+}
 
 // GetPoolBytes returns the cost of the admitted requests in the pool of kind.
-func (c *Controller) GetPoolBytes(kind Kind) int64 { return c.node.pools[policies[kind].pool].Load() }
+func (c *Controller) GetPoolBytes(kind traffic.Kind) int64 {
+	return c.node.pools[kind.GetPolicy().Pool].Load()
+}
 
 // CountBytes returns the cost of all admitted requests.
 func (c *Controller) CountBytes() (byteCount int64) {

@@ -13,7 +13,7 @@ const maxIdleIntervalCount = int(10 * time.Second / controlInterval)
 // message takes a fraction of the bytes of delivering it. Without a limit on this lag, an overloaded
 // cluster would therefore use its links to accept messages instead of delivering them.
 type pushLagMeter struct {
-	Config
+	*Config
 	queuedCount, writtenCount, backlogCount int64
 	// writeRate is a moving average, in pushes per controlInterval.
 	writeRate           float64

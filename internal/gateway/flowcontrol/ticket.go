@@ -58,5 +58,5 @@ func (t *Ticket) addUsage(delta int64) {
 }
 
 func (t *Ticket) exceedsFairShare() bool {
-	return t.session.Load()-t.cost >= fairShareBytes || t.group != nil && t.group.Load()-t.cost >= fairShareBytes
+	return t.session.Load()-t.cost >= traffic.FairShareBytes || t.group != nil && t.group.Load()-t.cost >= traffic.FairShareBytes
 }

@@ -8,11 +8,14 @@ import (
 	"korvel.example/korvel/internal/traffic"
 )
 
+const preemptionCheckInterval = 5 * time.Millisecond
+
 // window limits the requests of one kind that are at one shard, and holds those that wait.
 type window struct {
 	// admittedBytes includes the requests that wait.
-	admittedBytes atomic.Int64
-	prefersNewest bool
+	admittedBytes   atomic.Int64
+	policy          *traffic.Policy
+	checkPreemption func() bool
 
 	mutex    sync.Mutex
 	limit    traffic.Window
@@ -21,6 +24,9 @@ type window struct {
 	queues                  [2][]*Ticket
 	dequeueCount            uint
 	isDispatching, isPaused bool
+	// isPreempted is the result of checkPreemption at checkTime.
+	isPreempted bool
+	checkTime   time.Duration
 }
 
 // enterOrEnqueue reports whether t may start now.
@@ -28,7 +34,7 @@ func (w *window) enterOrEnqueue(t *Ticket) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch {
-	case w.inFlight < w.limit.GetSize() && !w.isDispatching && !w.isPaused:
+	case w.hasSpace() && !w.isDispatching && !w.isPaused:
 		w.startTicket(t, t.arrivalTime)
 		return true
 	case t.exceedsFairShare():
@@ -38,6 +44,15 @@ func (w *window) enterOrEnqueue(t *Ticket) bool {
 	}
 	return false
 }
+
+func (w *window) hasSpace() bool {
+	if w.isPreempted {
+		return w.inFlight < w.limit.GetSize()/traffic.PreemptedWindowDivisor
+	}
+	return w.inFlight < w.limit.GetSize()
+}
+
+func (w *window) hasBacklog() bool { return len(w.queues[0])+len(w.queues[1]) > 0 }
 
 // startTicket lets no single request fill the window, because it may be slow for reasons of its own.
 func (w *window) startTicket(t *Ticket, now time.Duration) {
@@ -51,16 +66,20 @@ func (w *window) finishTicket(t *Ticket, isServed bool) {
 	now := traffic.ReadClock()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if isServed {
+	if now-w.checkTime >= preemptionCheckInterval {
+		w.isPreempted, w.checkTime = w.hasBacklog() && w.checkPreemption(), now
+	}
+	if isServed && !w.isPreempted {
 		w.limit.AddSample(traffic.Sample{SendTime: t.startTime, ReplyTime: now, Delay: now - t.startTime, InFlight: t.inFlight})
 	}
 	w.inFlight -= t.windowCost
 	w.startDispatcher()
 }
 
-func (w *window) setPaused(isPaused bool, now time.Duration) {
+func (w *window) setPushesLag(doPushesLag bool, now time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	isPaused := doPushesLag && w.policy.AppendsRecord
 	if isPaused && !w.isPaused {
 		w.limit.HalveSize(now)
 	}
@@ -76,7 +95,7 @@ func (w *window) startDispatcher() {
 }
 
 func (w *window) canDispatch() bool {
-	return !w.isPaused && w.inFlight < w.limit.GetSize() && len(w.queues[0])+len(w.queues[1]) > 0
+	return !w.isPaused && w.hasSpace() && w.hasBacklog()
 }
 
 func (w *window) dispatchTickets() {
@@ -108,17 +127,17 @@ func (w *window) takeTicket() (t *Ticket) {
 // dequeueTicket avoids the state in which every request waits so long that the leader refuses it.
 func (w *window) dequeueTicket(now time.Duration) (t *Ticket) {
 	queue, heavy := &w.queues[0], &w.queues[1]
-	isStale := func(queue []*Ticket) bool { return len(queue) > 0 && now-queue[0].arrivalTime > StaleAge }
+	isStale := func(queue []*Ticket) bool { return len(queue) > 0 && now-queue[0].arrivalTime > traffic.StaleAge }
 	w.dequeueCount++
-	if w.prefersNewest && w.dequeueCount%oldestShareDivisor != 0 && (isStale(*queue) || isStale(*heavy)) {
+	if w.policy.AppendsRecord && w.dequeueCount%traffic.OldestShareDivisor != 0 && (isStale(*queue) || isStale(*heavy)) {
 		last, heavyLast := len(*queue)-1, len(*heavy)-1
-		if last < 0 || heavyLast >= 0 && (*heavy)[heavyLast].arrivalTime-fairSharePenalty > (*queue)[last].arrivalTime {
+		if last < 0 || heavyLast >= 0 && (*heavy)[heavyLast].arrivalTime-traffic.FairSharePenalty > (*queue)[last].arrivalTime {
 			queue, last = heavy, heavyLast
 		}
 		t, (*queue)[last], *queue = (*queue)[last], nil, (*queue)[:last]
 		return t
 	}
-	if len(*queue) == 0 || len(*heavy) > 0 && (*heavy)[0].arrivalTime+fairSharePenalty < (*queue)[0].arrivalTime {
+	if len(*queue) == 0 || len(*heavy) > 0 && (*heavy)[0].arrivalTime+traffic.FairSharePenalty < (*queue)[0].arrivalTime {
 		queue = heavy
 	}
 	t, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]

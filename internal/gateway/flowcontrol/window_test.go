@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 )
 
 type recordedRequest struct {
@@ -19,7 +20,7 @@ func (r *recordedRequest) StartRequest()  { r.isStarted.Store(true) }
 func (r *recordedRequest) ExpireRequest() { r.isExpired.Store(true) }
 
 // fillWindow returns a function that submits a request to a full window, and one of its active requests.
-func fillWindow(kind Kind) (submit func(timeout time.Duration) *recordedRequest, active *recordedRequest) {
+func fillWindow(kind traffic.Kind) (submit func(timeout time.Duration) *recordedRequest, active *recordedRequest) {
 	controller := NewController(Config{Layout: modelLayout, MaxBytes: 256 << 20})
 	submit = func(timeout time.Duration) *recordedRequest {
 		r := new(recordedRequest)
@@ -27,7 +28,7 @@ func fillWindow(kind Kind) (submit func(timeout time.Duration) *recordedRequest,
 		r.Submit(r)
 		return r
 	}
-	for range InitialWindowCount {
+	for range traffic.InitialWindowCount {
 		active = submit(0)
 	}
 	return submit, active
@@ -35,7 +36,7 @@ func fillWindow(kind Kind) (submit func(timeout time.Duration) *recordedRequest,
 
 func TestRequestDoesNotStartAfterItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		submit, active := fillWindow(Write)
+		submit, active := fillWindow(traffic.KindWrite)
 		short, long := submit(time.Second), submit(2*time.Second)
 		time.Sleep(time.Second)
 		active.Release(false)
@@ -47,9 +48,9 @@ func TestRequestDoesNotStartAfterItsTimeout(t *testing.T) {
 }
 
 func TestNewestMessageStartsFirstOnlyBehindStaleOnes(t *testing.T) {
-	for age, expectsNewest := range map[time.Duration]bool{StaleAge / 2: false, 2 * StaleAge: true} {
+	for age, expectsNewest := range map[time.Duration]bool{traffic.StaleAge / 2: false, 2 * traffic.StaleAge: true} {
 		synctest.Test(t, func(t *testing.T) {
-			submit, active := fillWindow(Message)
+			submit, active := fillWindow(traffic.KindMessage)
 			oldest := submit(0)
 			time.Sleep(age)
 			newest := submit(0)
@@ -69,11 +70,11 @@ func TestVariableLatencyDoesNotLimitThroughput(t *testing.T) {
 		controller, random := NewController(Config{Layout: modelLayout, MaxBytes: 256 << 20}), rand.New(rand.NewPCG(1, 2))
 		for range requestCount {
 			r := &delayedRequest{latency: time.Duration(10+random.IntN(200)) * time.Millisecond}
-			controller.Admit(&r.Ticket, Request{Kind: Message, Session: new(Usage), Shard: shard.NewID(shard.KindGroup, 0)})
+			controller.Admit(&r.Ticket, Request{Kind: traffic.KindMessage, Session: new(Usage), Shard: shard.NewID(shard.KindGroup, 0)})
 			r.Submit(r)
 			time.Sleep(requestInterval)
 		}
-		if count := controller.CountBytes() / RequestOverheadBytes; count > int64(time.Second/requestInterval) {
+		if count := controller.CountBytes() / traffic.RequestOverheadBytes; count > int64(time.Second/requestInterval) {
 			t.Errorf("%d of %d requests are unanswered, expected those of at most 1 s", count, requestCount)
 		}
 		time.Sleep(time.Minute)

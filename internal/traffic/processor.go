@@ -1,0 +1,106 @@
+package traffic
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	processorProbeInterval = 10 * time.Millisecond
+	// timerTolerance exceeds the time by which a timer of an idle process is late.
+	timerTolerance = 2 * time.Millisecond
+	// The moving average covers about smoothingDivisor probes, of at most maxProbeDelay each.
+	smoothingDivisor = 8
+	maxProbeDelay    = 50 * time.Millisecond
+)
+
+// ProcessorState is what a node reports of its processors in each reply to a peer.
+type ProcessorState struct {
+	// Delay is the recent mean wait of a goroutine that is ready to run.
+	Delay time.Duration
+	// IsPreempting means that a revocation waits for the processors.
+	IsPreempting bool
+}
+
+// Encode returns the argument of DecodeProcessorState.
+func (s ProcessorState) Encode() uint64 {
+	if s.IsPreempting {
+		return uint64(s.Delay) | 1
+	}
+	return uint64(s.Delay) &^ 1
+}
+
+// DecodeProcessorState reverses ProcessorState.Encode.
+func DecodeProcessorState(encoded uint64) ProcessorState {
+	return ProcessorState{time.Duration(encoded), encoded&1 != 0}
+}
+
+// ProcessorMeter measures the waits of a goroutine that sleeps and yields in turn. Their cause may be the
+// node's other goroutines, a quota, another process or a hypervisor. The zero value is ready for use. It is
+// safe for concurrent use.
+type ProcessorMeter struct {
+	delay, stallDuration atomic.Int64
+	// preemptionEnd is a ReadClock time, or 0.
+	preemptionEnd     atomic.Int64
+	isBudgetExhausted atomic.Bool
+	// usedBudget belongs to Run. It rises during preemption, and falls as fast otherwise.
+	usedBudget time.Duration
+}
+
+// Run measures until ctx ends.
+func (m *ProcessorMeter) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		startTime := ReadClock()
+		dueTime := startTime + processorProbeInterval + timerTolerance
+		time.Sleep(processorProbeInterval)
+		readyTime := min(ReadClock(), dueTime)
+		runtime.Gosched() // A timer's goroutine would pass the run queue.
+		now := ReadClock()
+		m.stallDuration.Add(int64(max(0, now-dueTime)))
+		m.delay.Add((int64(min(now-readyTime, maxProbeDelay)) - m.delay.Load()) / smoothingDivisor)
+		m.updatePreemption(now, now-startTime)
+	}
+}
+
+func (m *ProcessorMeter) updatePreemption(now, elapsed time.Duration) {
+	end := m.preemptionEnd.Load()
+	if end == 0 {
+		elapsed = -elapsed
+	}
+	m.usedBudget = min(max(m.usedBudget+elapsed, 0), preemptionBudget)
+	isExhausted := m.usedBudget == preemptionBudget || m.isBudgetExhausted.Load() && m.usedBudget > preemptionBudget*9/10
+	m.isBudgetExhausted.Store(isExhausted)
+	if time.Duration(end) <= now || isExhausted {
+		m.preemptionEnd.CompareAndSwap(end, 0)
+	}
+}
+
+// RecordPreemptiveRequest is called when the node sends or serves a request of a preemptive context.
+func (m *ProcessorMeter) RecordPreemptiveRequest() {
+	state := m.GetState()
+	if (state.IsPreempting || state.Delay > saturatedProcessorDelay) && !m.isBudgetExhausted.Load() {
+		m.preemptionEnd.Store(int64(ReadClock() + preemptionDuration))
+	}
+}
+
+// GetState returns the current state.
+func (m *ProcessorMeter) GetState() ProcessorState {
+	return ProcessorState{time.Duration(m.delay.Load()), m.preemptionEnd.Load() != 0}
+}
+
+// GetStallDuration returns the total time for which the process was ready to run and did not.
+func (m *ProcessorMeter) GetStallDuration() time.Duration {
+	return time.Duration(m.stallDuration.Load())
+}
+
+type preemptionKey struct{}
+
+// WithPreemption returns a context whose calls to shards make ordinary requests yield saturated processors.
+func WithPreemption(ctx context.Context) context.Context {
+	return context.WithValue(ctx, preemptionKey{}, true)
+}
+
+// IsPreemptive reports whether ctx is derived from WithPreemption.
+func IsPreemptive(ctx context.Context) bool { return ctx.Value(preemptionKey{}) != nil }
