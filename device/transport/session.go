@@ -284,7 +284,9 @@ func (s *Session) transmit(ctx context.Context, conn *connection, request *korve
 	if size := request.SizeVT(); size > maxRequestBytes {
 		return nil, korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "request has %d bytes, the limit is %d", size, maxRequestBytes)
 	}
-	envelope := &korvelv1.Request{SessionId: s.id, GroupId: request.GroupId, Body: request.Body}
+	envelope := &korvelv1.Request{
+		SessionId: s.id, GroupId: request.GroupId, FollowsConflict: request.FollowsConflict, Body: request.Body,
+	}
 	start := time.Now()
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		envelope.TimeoutMs = uint32(min(max(deadline.Sub(start).Milliseconds()+1, 1), math.MaxUint32))

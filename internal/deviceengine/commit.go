@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/mls"
@@ -21,7 +23,7 @@ const (
 	maxConflictDelay = 4 * time.Second
 	// maxQueuedCommitDelay replaces it for a member's commit, which the service queues and delays itself.
 	maxQueuedCommitDelay = 100 * time.Millisecond
-	// obsoletePollInterval is the period at which a commit that waits for commitMutex calls isObsolete.
+	// obsoletePollInterval is the period at which a commit that waits for commitTurn calls isObsolete.
 	obsoletePollInterval = 50 * time.Millisecond
 )
 
@@ -44,6 +46,13 @@ type commitPlan struct {
 	isObsolete func(groupView) bool
 	// isLeafUpdate marks a plan of updateLeaf.
 	isLeafUpdate bool
+	// onlyEndsEpoch marks a plan of planEpochEnd.
+	onlyEndsEpoch bool
+}
+
+// planEpochEnd returns a plan that any member's commit in epoch makes obsolete.
+func planEpochEnd(epoch uint64) commitPlan {
+	return commitPlan{onlyEndsEpoch: true, isObsolete: func(view groupView) bool { return view.epoch > epoch }}
 }
 
 // canPropose reports that an Update proposal in another member's commit has the effect of p.
@@ -85,40 +94,44 @@ type submission struct {
 func (g *group) commit(ctx context.Context, plan commitPlan) (Position, error) {
 	if err := g.rebuildBeforeCommit(ctx, plan); err != nil {
 		return Position{}, err
-	} else if isLocked, err := g.lockUnlessObsolete(ctx, plan); !isLocked {
-		return Position{}, err
 	}
-	defer g.commitMutex.unlock()
+	commitTurn := g.openSendWindow().commitTurn
+	defer g.closeSendWindow()
+	if !g.acquireUnlessObsolete(ctx, commitTurn, plan) {
+		return Position{}, context.Cause(ctx)
+	}
+	defer commitTurn.Release(1)
 	return g.submitUntilAccepted(ctx, plan, g.ensureCurrent)
 }
 
-// lockUnlessObsolete acquires commitMutex, unless plan becomes obsolete first. The holder can lose many
-// epochs, and a Send that needed only one of them to end must not wait for it.
-func (g *group) lockUnlessObsolete(ctx context.Context, plan commitPlan) (isLocked bool, err error) {
-	for {
-		released := g.commitMutex.tryLock()
-		if released == nil {
-			return true, nil
-		}
-		select {
-		case <-released:
-		case <-time.After(obsoletePollInterval):
-		case <-ctx.Done():
-			return false, context.Cause(ctx)
-		}
-		if plan.isObsolete != nil && plan.isObsolete(g.getView()) {
-			return false, nil
-		}
+// acquireUnlessObsolete acquires commitTurn, unless ctx ends or plan becomes obsolete first. The holder can lose
+// many epochs, and a Send that needed only one of them to end must not wait for it.
+func (g *group) acquireUnlessObsolete(ctx context.Context, commitTurn *semaphore.Weighted, plan commitPlan) bool {
+	if commitTurn.TryAcquire(1) {
+		return true
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if plan.isObsolete != nil {
+		go func() {
+			defer cancel()
+			for backoff.Sleep(ctx, obsoletePollInterval) == nil && !plan.isObsolete(g.getView()) {
+			}
+		}()
+	}
+	return commitTurn.Acquire(ctx, 1) == nil
 }
 
-// submitUntilAccepted is commit without commitMutex. prepareState precedes each attempt.
+// submitUntilAccepted is commit without commitTurn. prepareState precedes each attempt.
 func (g *group) submitUntilAccepted(ctx context.Context, plan commitPlan, prepareState func(context.Context) error) (Position, error) {
 	defer g.schedule()
 	var result attemptResult
 	var proposals []*ownProposal
 	for attemptCount := 1; ; attemptCount++ {
 		ctx := ctx
+		if result.conflict != nil || plan.onlyEndsEpoch {
+			ctx = withConflict(ctx)
+		}
 		if result.conflict.GetReservedMs() > 0 {
 			ctx = withRetryPriority(ctx)
 		}
@@ -160,6 +173,13 @@ func (g *group) submitUntilAccepted(ctx context.Context, plan commitPlan, prepar
 // withRetryPriority marks an attempt that may hold a reservation, for which other members wait.
 func withRetryPriority(ctx context.Context) context.Context {
 	return transport.WithPriority(withPriority(ctx, priorityRetry))
+}
+
+type conflictKey struct{}
+
+// withConflict returns a context whose requests have FollowsConflict set.
+func withConflict(ctx context.Context) context.Context {
+	return context.WithValue(ctx, conflictKey{}, true)
 }
 
 func computeConflictDelay(conflict *korvelv1.Conflict, attemptCount int) time.Duration {
@@ -243,6 +263,7 @@ func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Confl
 	}
 	prepared.baseSequence = t.sequence
 	prepared.heldProposals, prepared.request.GetCommit().CanPropose = held, plan.canPropose()
+	prepared.request.GetCommit().OnlyEndsEpoch = plan.onlyEndsEpoch
 	prepared.request.GetCommit().MembershipTags = listMembershipTags(options.References)
 	t.pendingCommit = &pendingCommit{prepared.observation.Commit, committed.Group, committed.Summary, committed.Operation}
 	return prepared, nil

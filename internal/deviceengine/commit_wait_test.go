@@ -7,13 +7,14 @@ import (
 	"time"
 )
 
-// A Send that needs a new epoch makes such a commit, while an UpdateLeaf may hold commitMutex for many epochs.
-func TestObsoleteCommitStopsWaitingForTheMutex(t *testing.T) {
+// A Send that needs a new epoch makes such a commit, while an UpdateLeaf may hold commitTurn for many epochs.
+func TestObsoleteCommitStopsWaitingForItsTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		g := &group{}
-		if err := g.commitMutex.lock(ctx); err != nil {
+		commitTurn := g.openSendWindow().commitTurn
+		if err := commitTurn.Acquire(ctx, 1); err != nil {
 			t.Fatal(err)
 		}
 		time.AfterFunc(time.Second, func() { g.updateView(func(view *groupView) { view.epoch++ }) })
@@ -21,8 +22,8 @@ func TestObsoleteCommitStopsWaitingForTheMutex(t *testing.T) {
 		if epoch := g.getView().epoch; err != nil || epoch != 1 {
 			t.Errorf("commit returned error %v in epoch %d, expected nil in epoch 1", err, epoch)
 		}
-		if g.commitMutex.tryLock() == nil {
-			t.Error("commit released the commitMutex of another call")
+		if commitTurn.TryAcquire(1) {
+			t.Error("commit released the commitTurn of another call")
 		}
 	})
 }

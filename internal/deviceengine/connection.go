@@ -175,6 +175,7 @@ func (d *Device) call(ctx context.Context, request *korvelv1.Request) (*korvelv1
 	if err != nil {
 		return nil, err
 	}
+	request.FollowsConflict = ctx.Value(conflictKey{}) != nil
 	start := time.Now()
 	response, err := c.session.Call(ctx, request)
 	if err == nil && !d.clock.isSet() {

@@ -190,15 +190,14 @@ type group struct {
 	callCount   int32
 	isPermanent bool
 
-	// commitMutex serialises this device's commits, except refreshes and repairs, which wait for nothing.
-	commitMutex, joinMutex, rebuildMutex    contextMutex
+	joinMutex, rebuildMutex                 contextMutex
 	followTask, maintenanceTask, repairTask task
 	// refusalMutex lets one sender at a time wait for a seal's end or make a deposit. depositCount counts those.
 	refusalMutex contextMutex
 	depositCount atomic.Uint32
 	// lastDepositCheck is the latest record for which supplyPendingDeposit has succeeded.
 	lastDepositCheck atomic.Pointer[Position]
-	// updateCallCount counts the calls of updateLeaf. lastLeafUpdate is written under commitMutex.
+	// updateCallCount counts the calls of updateLeaf. lastLeafUpdate is written under commitTurn.
 	updateCallCount atomic.Uint64
 	lastLeafUpdate  atomic.Pointer[leafUpdate]
 	// removalsRepeatedAt is the cursor at which repeatLostRemovals last succeeded.

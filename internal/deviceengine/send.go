@@ -19,11 +19,13 @@ import (
 // MaxPlaintextBytes bounds the plaintext of one message.
 const MaxPlaintextBytes = korvelv1.MaxMessageBytes - 1<<10
 
-// commitPauseMargin is the time allowed for applying the commits that a refusal carries.
-const commitPauseMargin = 20 * time.Millisecond
-
-// maxSiblingRaceDelay bounds the backoff after a sibling's message has won. Waiting longer improves no chance.
-const maxSiblingRaceDelay = 50 * time.Millisecond
+const (
+	// A first pause exceeds the round trip by a margin, in which the sender applies the commits that it has missed.
+	// The maximum excludes the wait in the gateway's queue, which the next attempt skips.
+	minCommitPauseMargin, maxCommitPauseMargin = 20 * time.Millisecond, 400 * time.Millisecond
+	// maxLostRaceDelay bounds the backoff once the log has advanced. The group may soon refuse messages again.
+	maxLostRaceDelay = 50 * time.Millisecond
+)
 
 var (
 	// errCommitFirst reports that the leaf is stale or that proposals are waiting.
@@ -88,8 +90,8 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 		if err := prepare(ctx); err != nil {
 			return Position{}, err
 		}
-		epoch := m.group.getView().epoch
-		if err := m.group.repeatLostRemovals(ctx, m.group.getView().sequence); err != nil {
+		view := m.group.getView()
+		if err := m.group.repeatLostRemovals(ctx, view.sequence); err != nil {
 			return Position{}, err
 		}
 		position, err := m.attemptSend(ctx)
@@ -101,6 +103,9 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 		if !isOutdatedMessage(err) && !isAnyError(err, errNotActive, errStateChanged) {
 			return position, err
 		}
+		if attemptCount == 1 {
+			ctx = withConflict(ctx)
+		}
 		missed := getMissedRecords(err)
 		needsSync = isOutdatedMessage(err) && missed == nil
 		if hasCode(err, korvelv1.Error_GROUP_SEALED) && missed != nil {
@@ -108,19 +113,26 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 				return Position{}, err
 			}
 		}
-		if hasCode(err, korvelv1.Error_WRONG_EPOCH) && missed.GetEpoch() > epoch {
-			// Later attempts include the wait for a pause, so only the first measures the round trip.
-			m.commitPause = min(cmp.Or(m.commitPause, time.Since(start)+commitPauseMargin)*5/4, time.Minute)
+		if hasCode(err, korvelv1.Error_WRONG_EPOCH) && missed.GetEpoch() > view.epoch {
+			m.lengthenCommitPause(time.Since(start))
 			continue
 		}
 		maxDelay := maxConflictDelay
-		if hasCode(err, korvelv1.Error_DUPLICATE_GENERATION) {
-			maxDelay = maxSiblingRaceDelay
+		if m.group.getView().head > view.sequence {
+			maxDelay = maxLostRaceDelay
 		}
 		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount-1, maxDelay)); err != nil {
 			return Position{}, err
 		}
 	}
+}
+
+// lengthenCommitPause uses only the first attemptDuration, because later attempts include the wait for a pause.
+func (m *outgoingMessage) lengthenCommitPause(attemptDuration time.Duration) {
+	if c := m.group.device.connection.Load(); c != nil {
+		attemptDuration = min(attemptDuration, time.Duration(c.minCallTime.Load())+maxCommitPauseMargin)
+	}
+	m.commitPause = min(cmp.Or(m.commitPause, attemptDuration+minCommitPauseMargin)*5/4, time.Minute)
 }
 
 func (m *outgoingMessage) attemptSend(ctx context.Context) (Position, error) {
@@ -146,7 +158,7 @@ func (m *outgoingMessage) prepareRequest(ctx context.Context) (_ *korvelv1.SendR
 		return nil, 0, context.Cause(ctx)
 	}
 	defer m.window.turn.Release(1)
-	credentialEpoch := m.group.getView().credentialEpoch
+	previous := m.group.getView()
 	request, epoch, err := m.encryptRequest(maxUnusedKeys)
 	if errors.Is(err, errKeyLimit) {
 		// Some of those keys may belong to messages that are in the log but not applied.
@@ -158,12 +170,11 @@ func (m *outgoingMessage) prepareRequest(ctx context.Context) (_ *korvelv1.SendR
 	// Another member's commit cannot give this device a leaf from which it may send.
 	needsLeaf := isAnyError(err, virtualclient.ErrNotEpochMember, virtualclient.ErrUnknownEpoch)
 	if needsLeaf || isAnyError(err, errCommitFirst, errKeyLimit, mls.ErrGenerationLimit) {
-		_, err = m.group.commit(ctx, commitPlan{isObsolete: func(view groupView) bool {
-			if needsLeaf || view.revocationCount < m.group.device.account.revocationCount.Load() {
-				return view.credentialEpoch > credentialEpoch
-			}
-			return view.epoch > epoch
-		}})
+		plan := planEpochEnd(epoch)
+		if needsLeaf || previous.revocationCount < m.group.device.account.revocationCount.Load() {
+			plan = commitPlan{isObsolete: func(view groupView) bool { return view.credentialEpoch > previous.credentialEpoch }}
+		}
+		_, err = m.group.commit(ctx, plan)
 		return nil, 0, cmp.Or(err, errStateChanged)
 	}
 	return request, epoch, err

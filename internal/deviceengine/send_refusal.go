@@ -30,6 +30,7 @@ func (g *group) callSend(ctx context.Context, request *korvelv1.SendRequest, epo
 		if refusal.GetCode() != korvelv1.Error_ESCROW_REQUIRED {
 			return response, err
 		}
+		ctx = withConflict(ctx)
 		err = g.depositEscrow(ctx, epoch, refusal.EscrowRecipients, depositCount)
 		if isAnyError(err, errNotActive, mls.ErrWrongEpoch) {
 			// The keys are gone, but only the same request can tell whether a copy of it was accepted.
@@ -84,7 +85,7 @@ func (g *group) awaitUnseal(ctx context.Context, epoch uint64) error {
 		}
 		g.enqueue(reply.Missed.HeadSequence, reply.Missed.Records...)
 		if reply.CommitRequired {
-			_, err = g.commit(ctx, commitPlan{isObsolete: func(view groupView) bool { return view.epoch > reply.Missed.Epoch }})
+			_, err = g.commit(ctx, planEpochEnd(reply.Missed.Epoch))
 		}
 		if reply.CommitRequired || !reply.Sealed {
 			return err

@@ -21,11 +21,13 @@ const (
 	maxUnusedKeysAfterSync = (maxConcurrentSends + maxUnusedKeys) / 2
 )
 
-// sendWindow is what the running calls of Send for one group share.
+// sendWindow is what the running sends and commits of one group share.
 type sendWindow struct {
 	slots *semaphore.Weighted
 	// turn is held to encrypt, and for a sync or commit that the other calls would repeat.
 	turn *semaphore.Weighted
+	// commitTurn serialises commits in the order of their calls. Refreshes and repairs do not wait for it.
+	commitTurn *semaphore.Weighted
 	// startedSyncs numbers the syncs. completedSync is guarded by turn.
 	startedSyncs  atomic.Uint64
 	completedSync uint64
@@ -37,7 +39,9 @@ func (g *group) openSendWindow() *sendWindow {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.sendWindow == nil {
-		g.sendWindow = &sendWindow{slots: semaphore.NewWeighted(maxConcurrentSends), turn: semaphore.NewWeighted(1)}
+		g.sendWindow = &sendWindow{
+			slots: semaphore.NewWeighted(maxConcurrentSends), turn: semaphore.NewWeighted(1), commitTurn: semaphore.NewWeighted(1),
+		}
 	}
 	g.sendWindow.callCount++
 	return g.sendWindow

@@ -297,6 +297,22 @@ func TestWindowServesLightSessionFirstAndShedsAfterTimeout(t *testing.T) {
 	})
 }
 
+func TestOnlySomeWritesThatFollowAConflictSkipAFullWindow(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		sessions := openSessions(t, g, 2)
+		fillWindow(b, sessions[0])
+		for range 2 * traffic.MaxRepeatCount {
+			request := buildSend(testGroup, 1)
+			request.FollowsConflict = true
+			sessions[1].sendRequest(request)
+		}
+		synctest.Wait()
+		if count := len(b.listServed()) - traffic.InitialWindowCount; count != traffic.MaxRepeatCount {
+			t.Errorf("%d requests skipped the window, expected %d", count, traffic.MaxRepeatCount)
+		}
+	})
+}
+
 // P6
 func TestQueuedRequestOfRevokedDeviceIsNotServed(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {

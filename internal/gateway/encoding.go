@@ -28,6 +28,7 @@ var (
 	fieldSessionID       = wirefield.FindNumber(&korvelv1.Request{}, "session_id")
 	fieldGroupID         = wirefield.FindNumber(&korvelv1.Request{}, "group_id")
 	fieldTimeout         = wirefield.FindNumber(&korvelv1.Request{}, "timeout_ms")
+	fieldFollowsConflict = wirefield.FindNumber(&korvelv1.Request{}, "follows_conflict")
 	fieldSubscribeGroups = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "groups")
 	fieldMaxRecordBytes  = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "max_record_bytes")
 	fieldEndPushes       = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "end_pushes")
@@ -84,13 +85,14 @@ func findEncodedField(message []byte, number protowire.Number) (found wireField)
 
 // request is the envelope of a korvelv1.Request. Its slices alias encoded.
 type request struct {
-	id        uint64
-	sessionID uint32
-	groupID   []byte
-	timeout   time.Duration
-	kind      *requestKind // nil if the body is absent or unknown
-	body      []byte
-	encoded   []byte
+	id              uint64
+	sessionID       uint32
+	groupID         []byte
+	timeout         time.Duration
+	kind            *requestKind // nil if the body is absent or unknown
+	body            []byte
+	encoded         []byte
+	followsConflict bool
 }
 
 func parseRequest(encoded []byte) (request, error) {
@@ -103,6 +105,8 @@ func parseRequest(encoded []byte) (request, error) {
 			r.sessionID = uint32(field.varint)
 		case field.number == fieldTimeout:
 			r.timeout = time.Duration(uint32(field.varint)) * time.Millisecond
+		case field.number == fieldFollowsConflict:
+			r.followsConflict = field.varint != 0
 		case field.number == fieldGroupID && field.isBytes:
 			r.groupID = field.bytes
 		case kind != nil && r.kind != nil:

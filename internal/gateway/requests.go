@@ -95,6 +95,8 @@ func (s *clientSession) selectFlowKind(r request) traffic.Kind {
 	isRefreshStep := r.kind.flowKind != traffic.KindMessage && r.kind.flowKind != traffic.KindLongPoll && s.IsRefreshing()
 	if isFirstStep || isRefreshStep {
 		return traffic.KindRevocation
+	} else if r.followsConflict && r.kind.destination == destinationGroup {
+		return s.usage.SelectRepeatKind(r.kind.flowKind)
 	}
 	return r.kind.flowKind
 }

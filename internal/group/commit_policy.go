@@ -37,6 +37,9 @@ type classPolicy struct {
 	termDivisor time.Duration
 	// A user's first sharedTurnCount turns hold back only the other waiters, so an unused one delays no new commit.
 	sharedTurnCount int
+	// A user keeps its position when one of its first lateTurnCount turns expires, and may still commit in that
+	// epoch. Those terms can be shorter than its round trip. See journal/contended-groups.md.
+	lateTurnCount int
 	// A user gets at most maxTurnCount turns, and more only after positionLifetime without a request in the queue.
 	maxTurnCount     int
 	positionLifetime time.Duration
@@ -54,7 +57,8 @@ var classPolicies = [classCount]classPolicy{
 	},
 	// An Update proposal blanks its path, which makes later commits larger, the more so in a large group.
 	ClassOrdinary: {
-		termDivisor: 4, sharedTurnCount: 1, maxTurnCount: math.MaxInt, positionLifetime: 10 * time.Second,
+		termDivisor: 4, sharedTurnCount: 1, lateTurnCount: maxTermDoublings + 1,
+		maxTurnCount: math.MaxInt, positionLifetime: 10 * time.Second,
 		serialCount: 4, membersPerSerial: 64, maxCollections: 2,
 	},
 }

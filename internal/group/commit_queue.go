@@ -1,13 +1,14 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// commitQueue is one class of a CommitScheduler. It either has a holder, collects proposals, or has no request.
+// commitQueue is one class of a CommitScheduler. It has a holder, collects proposals, is suspended or has no request.
 type commitQueue struct {
 	*classPolicy
 	version     uint64
@@ -18,6 +19,8 @@ type commitQueue struct {
 	held HeldProposals
 	// collectionEnd is not zero while the queue waits for proposals.
 	collectionEnd time.Time
+	// suspensionEnd is not zero while an earlier class has a turn or a collection. The queue then starts neither.
+	suspensionEnd time.Time
 	// expectedCount is the number of proposals for which a collection waits, even if their users are not queued.
 	expectedCount int
 	// backlog is added to collectionEnd and to each turn.
@@ -34,6 +37,8 @@ type waiter struct {
 	turnCount, collectionCount, delegationCount int
 	// owesProposal is set while a collection waits for the user.
 	owesProposal bool
+	// isLate is set from the expiry of an ordinary turn until the epoch ends.
+	isLate bool
 	// hasDeclined is set once the user has answered a collection with a commit.
 	hasDeclined bool
 	// isInvitationDue is set from the start of a delegation until a request polls.
@@ -70,7 +75,7 @@ func (q *commitQueue) removeWaiters(matches func(*waiter) bool) {
 func (q *commitQueue) endEpoch(isDone func(*waiter) bool) {
 	q.removeWaiters(isDone)
 	for _, w := range q.waiters {
-		w.owesProposal, w.Proposal = false, nil
+		w.owesProposal, w.isLate, w.Proposal = false, false, nil
 	}
 	q.held, q.collectionEnd = nil, time.Time{}
 	q.version++
@@ -111,15 +116,24 @@ func (q *commitQueue) poll(user string, now time.Time) Turn {
 		return Turn{}
 	case q.holder == nil && w.owesProposal:
 		return Turn{SubmitProposal: true}
-	case q.holder == nil:
-		return Turn{PollAt: q.collectionEnd.Add(q.backlog)}
 	case w == q.holder && !w.isDelegating():
 		return Turn{ReservedFor: w.deadline.Sub(now), Proposals: q.handOverProposals(w)}
 	case w == q.holder && w.isInvitationDue:
 		w.isInvitationDue = false
 		return Turn{InvitesMember: true, Proposals: q.handOverProposals(nil)}
 	}
-	return Turn{PollAt: q.holder.deadline}
+	return Turn{PollAt: cmp.Or(q.suspensionEnd, q.getDeadline())}
+}
+
+// getDeadline returns the end of the turn or collection, or zero if there is neither.
+func (q *commitQueue) getDeadline() time.Time {
+	switch {
+	case q.holder != nil:
+		return q.holder.deadline
+	case q.isCollecting():
+		return q.collectionEnd.Add(q.backlog)
+	}
+	return time.Time{}
 }
 
 // handOverProposals returns the proposals that committer, which may be nil, should cover.
@@ -138,16 +152,17 @@ func (q *commitQueue) advance(now time.Time) {
 	if q.holder != nil && !now.Before(q.holder.deadline) {
 		q.expireTurn(now)
 	}
-	if q.holder != nil {
+	if q.holder != nil || !q.suspensionEnd.IsZero() {
 		return
 	}
 	q.removeWaiters(func(w *waiter) bool { return w.requestCount == 0 && !now.Before(w.deadline) })
-	next := q.findFirst(func(w *waiter) bool { return w.requestCount > 0 })
+	next := cmp.Or(q.findFirst(func(w *waiter) bool { return w.requestCount > 0 && !w.isLate }),
+		q.findFirst(func(w *waiter) bool { return w.requestCount > 0 }))
 	if next != nil && !q.isCollecting() {
 		q.startCollection(next, now)
 	}
 	if q.isCollecting() {
-		if now.Before(q.collectionEnd.Add(q.backlog)) && q.lacksProposals() {
+		if now.Before(q.getDeadline()) && q.lacksProposals() {
 			return
 		}
 		next = q.finishCollection(next)
@@ -163,15 +178,20 @@ func (q *commitQueue) advance(now time.Time) {
 	q.grantTurn(next, now)
 }
 
-// expireTurn continues a delegation with its next step, and moves any other holder to the end.
+// expireTurn continues a delegation with its next step, and ends any other turn.
 func (q *commitQueue) expireTurn(now time.Time) {
 	expired := q.holder
 	if expired.isDelegating() && expired.requestCount > 0 {
 		q.grantTurn(expired, now)
 		return
 	}
-	q.removeWaiters(func(w *waiter) bool { return w == expired })
-	expired.deadline, q.waiters = expired.deadline.Add(q.positionLifetime), append(q.waiters, expired)
+	expired.deadline, expired.isLate = expired.deadline.Add(q.positionLifetime), q.lateTurnCount > 0
+	q.holder = nil
+	q.version++
+	if expired.turnCount > q.lateTurnCount {
+		q.removeWaiters(func(w *waiter) bool { return w == expired })
+		q.waiters = append(q.waiters, expired)
+	}
 }
 
 func (q *commitQueue) grantTurn(w *waiter, now time.Time) {

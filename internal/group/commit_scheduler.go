@@ -31,6 +31,8 @@ type Arrival struct {
 	Proposal  *HeldProposal
 	// CanPropose means that an Update in another member's commit would satisfy the request.
 	CanPropose bool
+	// OnlyEndsEpoch means that any commit would satisfy the request.
+	OnlyEndsEpoch bool
 	// Delegates means that a member who does not wait should commit Proposal.
 	Delegates bool
 	// IsBehind marks a delegating sender that would have to replay commits before it could commit.
@@ -63,9 +65,15 @@ type CommitScheduler struct {
 	queues [classCount]commitQueue
 }
 
-func (s *CommitScheduler) getQueue(class Class) *commitQueue {
-	s.queues[class].classPolicy = &classPolicies[class]
-	return &s.queues[class]
+func (s *CommitScheduler) prepareQueue(class Class, now time.Time) *commitQueue {
+	q := &s.queues[class]
+	q.classPolicy = &classPolicies[class]
+	if class == ClassOrdinary {
+		refreshes := s.prepareQueue(ClassRefresh, now)
+		refreshes.advance(now)
+		q.suspensionEnd = refreshes.getDeadline()
+	}
+	return q
 }
 
 // GetVersion returns a number that changes when a waiting request may have a new Turn.
@@ -84,10 +92,12 @@ func (s *CommitScheduler) CopyHeldProposals() HeldProposals {
 
 // Blocks reports whether commit must yield to the queue of class.
 func (s *CommitScheduler) Blocks(class Class, commit *Handshake, now time.Time) bool {
-	q := s.getQueue(class)
+	q := s.prepareQueue(class, now)
 	q.advance(now)
 	if q.holder == nil {
 		return q.isCollecting()
+	} else if w := q.findWaiter(commit.User); w != nil && w.isLate && len(q.held) == 0 {
+		return false
 	}
 	isExclusive := q.holder.turnCount > q.sharedTurnCount || q.holder.isDelegating()
 	return isExclusive && q.holder.User != commit.User && !q.held.isCoveredBy(commit, q.holder.User)
@@ -103,7 +113,7 @@ func (s *CommitScheduler) HasRefreshTurn() bool { return s.queues[ClassRefresh].
 
 // Enter queues a request, which must later call Exit. It returns false if the user's turns are used up.
 func (s *CommitScheduler) Enter(arrival Arrival, memberCount int, now time.Time) bool {
-	q := s.getQueue(arrival.Class)
+	q := s.prepareQueue(arrival.Class, now)
 	q.memberCount = memberCount
 	return q.enter(arrival, now)
 }
@@ -114,12 +124,12 @@ func (s *CommitScheduler) SetBacklog(backlog time.Duration) { s.queues[ClassRefr
 
 // Poll returns the turn of a request that has entered. It is zero once the user has left the queue.
 func (s *CommitScheduler) Poll(arrival Arrival, now time.Time) Turn {
-	return s.getQueue(arrival.Class).poll(arrival.User, now)
+	return s.prepareQueue(arrival.Class, now).poll(arrival.User, now)
 }
 
 // Exit ends a request. Its user keeps the position for a while.
 func (s *CommitScheduler) Exit(arrival Arrival, now time.Time) {
-	q := s.getQueue(arrival.Class)
+	q := s.prepareQueue(arrival.Class, now)
 	if w := q.findWaiter(arrival.User); w != nil {
 		w.requestCount = max(0, w.requestCount-1)
 		if w != q.holder {
@@ -130,9 +140,16 @@ func (s *CommitScheduler) Exit(arrival Arrival, now time.Time) {
 
 // AbandonDelegation makes user, for whose proposal no member is connected, commit by itself.
 func (s *CommitScheduler) AbandonDelegation(user string, now time.Time) {
-	if q := s.getQueue(ClassRefresh); q.holder != nil && q.holder.User == user && q.holder.isDelegating() {
+	if q := s.prepareQueue(ClassRefresh, now); q.holder != nil && q.holder.User == user && q.holder.isDelegating() {
 		q.holder.delegationCount = maxDelegations
 		q.grantTurn(q.holder, now)
+	}
+}
+
+// ExtendOrdinaryTurn makes the turn of user, if it has one, outlast a pause that delays its commit until pauseEnd.
+func (s *CommitScheduler) ExtendOrdinaryTurn(user string, pauseEnd time.Time) {
+	if holder := s.queues[ClassOrdinary].holder; holder != nil && holder.User == user {
+		holder.deadline = pauseEnd.Add(baseTerm / classPolicies[ClassOrdinary].termDivisor)
 	}
 }
 
@@ -157,13 +174,13 @@ func (s *CommitScheduler) EndEpoch(changes []*grouppb.MemberChange, proposers []
 			return change.User == w.User && (change.State != korvelv1.Membership_MEMBER || change.RevocationCount >= w.RevocationCount)
 		})
 	})
-	s.queues[ClassOrdinary].endEpoch(func(w *waiter) bool { return slices.Contains(proposers, w.User) })
+	s.queues[ClassOrdinary].endEpoch(func(w *waiter) bool { return w.OnlyEndsEpoch || slices.Contains(proposers, w.User) })
 }
 
 // IsIdle reports whether the scheduler holds no state that needs to be kept.
 func (s *CommitScheduler) IsIdle(now time.Time) bool {
 	for class := range classCount {
-		s.getQueue(class).advance(now)
+		s.prepareQueue(class, now).advance(now)
 		if len(s.queues[class].waiters) > 0 {
 			return false
 		}

@@ -98,6 +98,8 @@ const (
 	StaleAge = time.Second
 	// OldestShareDivisor is the number of starts of which the oldest request gets one while the newest go first.
 	OldestShareDivisor = 4
+	// MaxRepeatCount is the number of small requests of one session that may skip their windows after a conflict.
+	MaxRepeatCount = 32
 	// InitialWindowCount is the first size of a window, in small requests.
 	InitialWindowCount = 64
 	// ShardDivisor divides the gateway's budget into what the requests to one shard may use.

@@ -52,6 +52,17 @@ func (u *Usage) IsWithinFairShare(kind traffic.Kind) bool {
 	return u.pools[kind.GetPolicy().Pool].Load() < traffic.FairShareBytes
 }
 
+// SelectRepeatKind returns the kind for a request of kind that follows a conflict in its group. An earlier attempt
+// has passed the window. This one would lose its epoch again there, while other members may be waiting for it, and
+// its own wait in the shard would keep the window full. See journal/contended-groups.md.
+func (u *Usage) SelectRepeatKind(kind traffic.Kind) traffic.Kind {
+	const maxBytes = traffic.MaxRepeatCount * traffic.RequestOverheadBytes
+	if kind == traffic.KindRead || u.pools[traffic.KindLongPoll.GetPolicy().Pool].Load() >= maxBytes {
+		return kind
+	}
+	return traffic.KindLongPoll
+}
+
 // NewController returns a Controller whose waiting requests expire while Run runs.
 func NewController(config Config) *Controller {
 	c := &Controller{config: config, seed: maphash.MakeSeed(), windows: map[shard.ID]*[traffic.WindowedKindCount]window{}}

@@ -18,7 +18,7 @@ type handshakeCall struct {
 	handshake     *group.Handshake
 	afterSequence uint64
 	// The request's flags.
-	canPropose, delegates, isInvited bool
+	canPropose, delegates, isInvited, onlyEndsEpoch bool
 
 	// The state that readRows read last, and the coordinator's lockCount for which it is current.
 	readLockCount   uint64
@@ -99,7 +99,7 @@ func (c *call) submitCommit(request *korvelv1.CommitRequest) (*korvelv1.CommitRe
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
 	h := &handshakeCall{call: c, coordinator: coordinator, handshake: handshake, afterSequence: request.AfterSequence}
-	h.canPropose, h.isInvited = request.CanPropose, request.Invited
+	h.canPropose, h.isInvited, h.onlyEndsEpoch = request.CanPropose, request.Invited, request.OnlyEndsEpoch
 	err = h.tryCommit()
 	isEpochOpen, mayHaveIntents := h.member != nil && h.epoch == handshake.Epoch, h.admission != nil
 	if isRefusal(err) && (isEpochOpen || mayHaveIntents) {

@@ -22,6 +22,7 @@ func (c *handshakeCall) yieldToSenders() error {
 	if delay == 0 || c.admission == nil || len(c.removals) > 0 || c.isUrgent() {
 		return nil
 	}
+	c.coordinator.scheduler.ExtendOrdinaryTurn(c.caller.User, time.Now().Add(delay))
 	c.sleepUnlocked(c.coordinator, min(delay, maxWaitTime))
 	if delay > maxWaitTime {
 		c.ordinaryTurn = &group.Turn{} // The request has waited enough.

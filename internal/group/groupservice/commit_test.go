@@ -221,11 +221,15 @@ func TestPastTreesAndPrunedResync(t *testing.T) {
 		member.IssueCredential(1)
 		state := f.requireSuccess(member, &korvelv1.GetGroupInfoRequest{Pruned: true, Reserve: true}).GetGroupInfo()
 		f.syncMembers(witness)
-		if state.ReservedMs == 0 || f.requireConflict(witness, witness.BuildCommit(nil)).RetryAfterMs == 0 {
+		blocked := f.startRequest(witness, witness.BuildCommit(nil))
+		if state.ReservedMs == 0 || len(blocked) > 0 {
 			f.Fatal("the resync did not reserve the epoch")
 		}
 		resync := member.BuildExternalCommit(state, member.BuildRemove())
 		f.requireSuccess(member, resync)
+		if response := <-blocked; response.GetCommit().GetConflict() == nil {
+			f.Fatalf("the blocked commit got %v, expected a conflict", response)
+		}
 		f.syncMembers(member, witness)
 		join := f.requireSuccess(member, &korvelv1.GetJoinRequest{}).GetJoin()
 		if !bytes.Equal(member.Group.EpochAuthenticator(), witness.Group.EpochAuthenticator()) ||

@@ -28,7 +28,7 @@ func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, err
 	var turn group.Turn
 	if c.isRefresh() {
 		turn = c.awaitTurn(c.coordinator, c.buildArrival(), c.memberCount)
-	} else if !c.delegates && c.expectsRetry() && !c.isBlockedBy(group.ClassRefresh) {
+	} else if !c.delegates && c.expectsRetry() {
 		turn = c.awaitOrdinaryTurn()
 	}
 	if c.delegates {
@@ -66,7 +66,9 @@ func (c *handshakeCall) catchUp() error {
 }
 
 func (c *handshakeCall) buildArrival() group.Arrival {
-	arrival := group.Arrival{User: c.caller.User, Class: group.ClassOrdinary, CanPropose: c.canPropose}
+	arrival := group.Arrival{
+		User: c.caller.User, Class: group.ClassOrdinary, CanPropose: c.canPropose, OnlyEndsEpoch: c.onlyEndsEpoch,
+	}
 	if c.handshake.Epoch == c.epoch {
 		arrival.IsCurrent, arrival.Proposal = true, c.proposal
 	}
@@ -81,8 +83,11 @@ func (c *handshakeCall) buildArrival() group.Arrival {
 }
 
 // expectsRetry is false for a commit that a sibling's refresh or the user's removal has overtaken, and
-// for a proposal that a commit has covered.
+// for a request whose effect another commit has had.
 func (c *handshakeCall) expectsRetry() bool {
+	if c.onlyEndsEpoch && c.handshake.Epoch < c.epoch {
+		return false
+	}
 	isPending := c.handshake.IsCommit() || c.coordinator.scheduler.HasOrdinaryWaiter(c.caller.User)
 	return isPending && c.member.State != korvelv1.Membership_REMOVED && c.member.Sequence <= c.afterSequence
 }
@@ -93,7 +98,7 @@ func (c *handshakeCall) buildConflict(turn group.Turn) (conflict *korvelv1.Confl
 		conflict = &korvelv1.Conflict{Epoch: turnEpoch, HeadSequence: c.afterSequence} // It lacks only messages.
 	} else {
 		c.hasTurn = c.isRefresh() && (turn.ReservedFor > 0 || turn.SubmitProposal)
-		err = c.coordinator.runUnlocked(func() (err error) { conflict, err = c.readConflict(turnEpoch); return err })
+		err = c.coordinator.runUnlocked(func() (err error) { conflict, err = c.readConflict(turn, turnEpoch); return err })
 	}
 	if err != nil {
 		return nil, err
@@ -109,7 +114,7 @@ func (c *handshakeCall) buildConflict(turn group.Turn) (conflict *korvelv1.Confl
 }
 
 // readConflict returns what the sender lacks for an attempt in turnEpoch or later.
-func (c *handshakeCall) readConflict(turnEpoch uint64) (*korvelv1.Conflict, error) {
+func (c *handshakeCall) readConflict(turn group.Turn, turnEpoch uint64) (*korvelv1.Conflict, error) {
 	// A delegating sender with the turn for its own proposal's epoch must commit, and needs the records.
 	canSignAhead := c.delegates && c.handshake.Epoch < turnEpoch && c.member.State == korvelv1.Membership_MEMBER
 	// A member who had to rejoin is the only sign of a malformed commit, at which the replay would end.
@@ -118,7 +123,11 @@ func (c *handshakeCall) readConflict(turnEpoch uint64) (*korvelv1.Conflict, erro
 			return conflict, err
 		}
 	}
-	missed, err := c.fetchReplay(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true})
+	request := &korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true}
+	if c.ordinaryTurn != nil && c.handshake.IsCommit() && !c.onlyEndsEpoch && turn.ReservedFor == 0 && !turn.SubmitProposal {
+		request = buildHeadRequest(c.afterSequence) // The records were pushed while the request waited in vain.
+	}
+	missed, err := c.fetchReplay(request)
 	return &korvelv1.Conflict{Epoch: missed.GetEpoch(), HeadSequence: missed.GetHeadSequence(), Records: missed.GetRecords()}, err
 }
 
@@ -126,7 +135,7 @@ func (c *handshakeCall) readConflict(turnEpoch uint64) (*korvelv1.Conflict, erro
 // nil if the sender could not replay afterwards, and would lose the messages that follow its refresh.
 func (c *handshakeCall) readSigningContext() (conflict *korvelv1.Conflict, err error) {
 	err = c.runRead(func() error {
-		backlog, err := c.fetchRecords(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, MaxBytes: 1, OnlyIfComplete: true})
+		backlog, err := c.fetchRecords(buildHeadRequest(c.afterSequence))
 		if err != nil || backlog.FirstSequence != c.afterSequence+1 {
 			return err
 		}

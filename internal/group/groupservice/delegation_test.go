@@ -109,9 +109,12 @@ func TestInvitedMemberCommitsADelegatedRefresh(t *testing.T) {
 		request, responses := f.startDelegation(owner)
 		invited := f.requireInvitation(committer)
 		f.requireSendResult(bystander, korvelv1.Error_GROUP_SEALED) // A held proposal protects nothing.
-		f.requireConflict(bystander, bystander.BuildCommit(nil))
+		blocked := f.startRequest(bystander, bystander.BuildCommit(nil))
 
 		sequence := f.requireSuccess(committer, f.buildInvitedCommit(invited)).GetCommit().Sequence
+		if response := <-blocked; response.GetCommit().GetConflict() == nil {
+			f.Fatalf("the bystander's commit got %v, expected a conflict", response)
+		}
 		f.requireSequence(<-responses, sequence)
 		f.requireSequence(f.submitRequest(owner, request), sequence) // Its reply was lost.
 		f.requireMembership(owner, korvelv1.Membership_MEMBER, 1)

@@ -115,6 +115,11 @@ func (c *call) fetchReplay(request *korvelv1.FetchRequest) (response *korvelv1.F
 	return response, err
 }
 
+// buildHeadRequest returns a request whose response has no records.
+func buildHeadRequest(afterSequence uint64) *korvelv1.FetchRequest {
+	return &korvelv1.FetchRequest{AfterSequence: afterSequence, MaxBytes: 1, OnlyIfComplete: true}
+}
+
 func (c *call) getJoin(request *korvelv1.GetJoinRequest) (*korvelv1.GetJoinResponse, error) {
 	var response *korvelv1.GetJoinResponse
 	err := c.readSnapshot(func(view *group.View) (err error) {

@@ -200,14 +200,12 @@ func (c *messageCall) refuseMessage(err error) {
 }
 
 // readMissedRecords returns only the head if afterSequence is old, because the sender has probably been
-// pushed the records since. After an error it returns nil.
+// pushed the records since, or if AwaitUnseal will return them. After an error it returns nil.
 func (c *messageCall) readMissedRecords(sender *call, isSealed bool) *korvelv1.FetchResponse {
 	const maxRecentRecords = 4
-	if !isSealed && (c.isDelayed || c.commitPause == 0) {
-		head, err := sender.fetchReplay(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, MaxBytes: 1, OnlyIfComplete: true})
-		if err != nil || c.isDelayed || head.HeadSequence > c.afterSequence+maxRecentRecords {
-			return head
-		}
+	head, err := sender.fetchReplay(buildHeadRequest(c.afterSequence))
+	if err != nil || isSealed || c.isDelayed || head.HeadSequence > c.afterSequence+maxRecentRecords {
+		return head
 	}
 	missed, _ := sender.fetchReplay(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true})
 	return missed

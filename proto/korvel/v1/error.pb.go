@@ -158,8 +158,8 @@ type Error struct {
 	User string `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
 	// The account's revocation count, with STALE_SIGN_IN.
 	RevocationCount uint64 `protobuf:"varint,5,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
-	// With WRONG_EPOCH or GROUP_SEALED for a message: the group's head and the records after the
-	// request's after_sequence, within the limit of Conflict.records. It may be absent under load.
+	// With WRONG_EPOCH or GROUP_SEALED for a message: the group's head. With WRONG_EPOCH also the records
+	// after the request's after_sequence, if they are few. It may be absent under load.
 	Missed *FetchResponse `protobuf:"bytes,6,opt,name=missed,proto3" json:"missed,omitempty"`
 	// With ESCROW_REQUIRED.
 	EscrowRecipients *EscrowRecipients `protobuf:"bytes,7,opt,name=escrow_recipients,json=escrowRecipients,proto3" json:"escrow_recipients,omitempty"`
