@@ -126,14 +126,20 @@ func (c *connector) replaceSilentNode(conn *connection) *connection {
 		return nil
 	}
 	c.nodes.resumeAfter(conn.address)
-	successor := c.newConnection()
-	if !c.openConnection(successor, c.nodes) || !conn.health.isSuspect.Load() && conn.ctx.Err() == nil {
-		successor.cancel(errConnectionUnused)
-		return nil
+	for range len(c.nodes.addresses) - 1 {
+		successor := c.newConnection()
+		isOpen := c.openConnection(successor, c.nodes)
+		isSuspect, hasEnded := conn.health.isSuspect.Load(), conn.ctx.Err() != nil
+		if isOpen && (isSuspect || hasEnded) {
+			conn.cancel(errReadTimeout)
+			c.recordFailure(conn)
+			return successor
+		}
+		if successor.cancel(errConnectionUnused); !isSuspect || hasEnded {
+			break
+		}
 	}
-	conn.cancel(errReadTimeout)
-	c.recordFailure(conn)
-	return successor
+	return nil
 }
 
 // scheduleRebalance returns nil if conn is to the preferred node.

@@ -100,14 +100,25 @@ func TestClientDoesNotReturnToNodeThatCannotServe(t *testing.T) {
 }
 
 func TestNextNodeIsDialledBeforeSilentConnectionEnds(t *testing.T) {
+	for failedDialCount := range int32(2) {
+		testSilentConnectionIsReplaced(t, failedDialCount)
+	}
+}
+
+func testSilentConnectionIsReplaced(t *testing.T, failedDialCount int32) {
+	var dialCount atomic.Int32
 	var isSilent, isClosed, wasClosedAtDial atomic.Bool
 	config := startNodePair(t, fakeNode{handleSend: func(request *korvelv1.SendRequest) korvelv1.Error_Code {
 		isSilent.Store(true)
 		return acceptSend(request)
 	}}, fakeNode{handleSend: acceptSend})
 	config.RebalancePeriod = time.Hour
+	config.Addresses = append(config.Addresses, startFakeNode(t, fakeNode{handleSend: acceptSend}).Addresses...)
 	config.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address != config.PreferredAddress {
+			if dialCount.Add(1) <= failedDialCount {
+				return nil, errors.New("injected failure")
+			}
 			wasClosedAtDial.Store(isClosed.Load())
 			return new(net.Dialer).DialContext(ctx, network, address)
 		}
