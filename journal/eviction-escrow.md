@@ -84,6 +84,7 @@ Apply now repeats it.
 
 Each connected reader pays one round trip in such an epoch. The leader gives the recipients to one and holds the others for up to 1 s, or a large
 group would upload a deposit for each member. Whether a device can deposit is now a property of its account row, so a thief cannot opt out.
+A scratch build in which half of the devices declared no support had no gap in nine runs with evictions and random node faults. Those devices still deposited as readers.
 
 ## Two more losses, found by reading
 
