@@ -76,60 +76,6 @@ func (r *chunkReader) ReadAt(output []byte, offset int64) (count int, err error)
 	return count, nil
 }
 
-// stateCache lists the groups whose state is in memory, oldest first.
-type stateCache struct {
-	mutex  sync.Mutex
-	groups []*group
-}
-
-// cacheState lists g, whose stateMutex is held, and unloads old states beyond MaxLoadedGroups.
-func (g *group) cacheState() {
-	g.isReused.Store(g.isCached)
-	if g.isCached || g.state.mls == nil || g.device.writer == nil {
-		return
-	}
-	c := &g.device.stateCache
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	// Two candidates per insertion let the list shrink again after busy groups have kept it long.
-	for range min(len(c.groups)+1-g.device.config.MaxLoadedGroups, 2) {
-		c.rotateReusedGroups()
-		oldest := c.groups[0]
-		if c.groups = c.groups[1:]; !oldest.tryUnload(false) {
-			c.groups = append(c.groups, oldest)
-		}
-	}
-	g.isCached, c.groups = true, append(c.groups, g)
-}
-
-// rotateReusedGroups moves the leading groups that were used again to the end, so that a burst over
-// many groups does not evict the busy ones.
-func (c *stateCache) rotateReusedGroups() {
-	for count := 0; count < len(c.groups) && c.groups[0].isReused.Swap(false); count++ {
-		c.groups = append(c.groups[1:], c.groups[0])
-	}
-}
-
-// tryUnload frees the state unless it is in use. staysListed reports that stateCache keeps its entry.
-func (g *group) tryUnload(staysListed bool) bool {
-	if g.device.writer == nil || !g.stateMutex.TryLock() {
-		return false
-	}
-	defer g.stateMutex.Unlock()
-	if g.state.pendingCommit != nil || g.state.proposed != nil {
-		return false
-	}
-	g.state, g.isCached = groupState{}, staysListed && g.isCached
-	return true
-}
-
-// isUnloaded reports that the state is only in the store.
-func (g *group) isUnloaded() bool {
-	g.stateMutex.Lock()
-	defer g.stateMutex.Unlock()
-	return g.device.writer != nil && g.state.mls == nil
-}
-
 func (g *group) loadState() error {
 	value, err := g.device.writer.Get(statePrefix + g.id.String())
 	if err != nil {

@@ -41,14 +41,11 @@ func (r *refresher) startAttempt(action refresh.StartAttempt) {
 		ctx = withRetryPriority(ctx)
 	}
 	c.spawn(func() {
-		wasUnloaded := g.isUnloaded()
 		result, err := (&refreshAttempt{action, g}).run(ctx)
 		r.endAttempt(c, g, result.conflict, err)
-		// A state that was loaded only for the refresh is freed at once. followLog repeats a failure.
-		if wasUnloaded && result.accepted.Sequence != 0 {
-			if len(g.getApplicableRecords()) == 0 || g.applyQueue(withPriority(c.ctx, priorityRetry)) == nil {
-				g.tryUnload(true)
-			}
+		// The state cannot be unloaded until the commit is applied. followLog repeats a failure.
+		if result.accepted.Sequence != 0 && len(g.getApplicableRecords()) > 0 {
+			_ = g.applyQueue(withPriority(c.ctx, priorityRetry))
 		}
 		g.schedule()
 	})

@@ -90,6 +90,9 @@ func (g *group) update(change func(*transaction) error) error {
 		g.state = t.groupState
 		return err
 	}
+	if t.epoch != previous.epoch {
+		g.cacheTree()
+	}
 	return cmp.Or(t.commit(), err)
 }
 
