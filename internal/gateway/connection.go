@@ -212,6 +212,9 @@ func (c *connection) handleRequest(r request) *korvelv1.Error {
 		return nil
 	case len(r.groupID) > 0:
 		s.observeWrite(r)
+	case r.kind.name == "revoke":
+		// The device starts its refreshes with the response. Each would lose its epoch to a commit that it lacks.
+		s.subscriber.PushHeldCommits()
 	}
 	return s.forwardRequest(r, nil)
 }

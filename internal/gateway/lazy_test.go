@@ -73,6 +73,18 @@ func TestRefreshesOfQuietGroupsArePushedLaterAndOnce(t *testing.T) {
 	})
 }
 
+func TestHeldCommitsArePushedToAReporterBeforeTheRevocationIsRecorded(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		sessions, _ := refreshAllGroups(t, b, g)
+		reporter, request := sessions[1], &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{}}
+		reporter.expectCode(&korvelv1.Request{Body: request}, codeSuccess)
+		time.Sleep(flushInterval)
+		if count := len(reporter.getPushes().sequences); count != lazyGroupCount+1 {
+			t.Errorf("the reporter has %d records, expected %d", count, lazyGroupCount+1)
+		}
+	})
+}
+
 func TestHeldCommitsArePushedAtOnceToARefreshingUser(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 		sessions, _ := refreshAllGroups(t, b, g)
