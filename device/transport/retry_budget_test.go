@@ -16,7 +16,7 @@ func TestRetriesAreLimitedUntilOneSucceeds(t *testing.T) {
 		for range callCount {
 			go func() {
 				for isServed := false; !isServed; isServed = time.Since(start) > outageDuration {
-					budget.waitForToken(t.Context(), nil)
+					budget.waitForToken(t.Context(), 0, nil)
 					retryCount.Add(1)
 					time.Sleep(50 * time.Millisecond)
 				}
@@ -31,6 +31,21 @@ func TestRetriesAreLimitedUntilOneSucceeds(t *testing.T) {
 		time.Sleep(time.Second)
 		if finishedCount.Load() != callCount {
 			t.Errorf("%d of %d calls finished within 1 s of the recovery", finishedCount.Load(), callCount)
+		}
+	})
+}
+
+func TestRepeatedUploadsHaveAByteRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestBytes, retryCount = 512, 30
+		var budget retryBudget
+		start := time.Now()
+		for range maxRetryTokens + retryCount {
+			budget.waitForToken(t.Context(), requestBytes, nil)
+		}
+		const expected = retryCount * requestBytes * time.Second / retryBytesPerSecond
+		if elapsed := time.Since(start).Round(time.Millisecond); elapsed != expected {
+			t.Errorf("%d retries beyond the first %d took %v, expected %v", retryCount, maxRetryTokens, elapsed, expected)
 		}
 	})
 }

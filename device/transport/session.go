@@ -250,15 +250,27 @@ func (s *Session) Call(ctx context.Context, request *korvelv1.Request) (*korvelv
 		case !isUnknown:
 			lastRefusal = refusal
 		}
-		switch options := getCallOptions(ctx); {
-		case conn.ctx.Err() != nil:
-		case options.hasPriority || options.handleDequeue != nil:
-			// The delay of a refusal and the budget are meant for ordinary traffic.
-			waitBeforeRetry(ctx, nil, attemptCount)
-		default:
-			waitBeforeRetry(ctx, refusal, attemptCount)
-			s.retries.waitForToken(ctx, s.ctx.Done())
-		}
+		s.waitUntilRetry(ctx, conn, request, refusal, attemptCount)
+	}
+}
+
+// waitUntilRetry delays the repetition of a request that was sent on conn.
+func (s *Session) waitUntilRetry(
+	ctx context.Context, conn *connection, request *korvelv1.Request, refusal *korvelv1.Error, attemptCount int,
+) {
+	options := getCallOptions(ctx)
+	// The delay of a refusal and the budget are meant for ordinary traffic.
+	needsToken := !options.hasPriority && options.handleDequeue == nil
+	switch {
+	case conn.ctx.Err() != nil:
+		needsToken = needsToken && queuedRequest{Request: request}.isUpload()
+	case needsToken:
+		waitBeforeRetry(ctx, refusal, attemptCount)
+	default:
+		waitBeforeRetry(ctx, nil, attemptCount)
+	}
+	if needsToken {
+		s.retries.waitForToken(ctx, request.SizeVT(), s.ctx.Done())
 	}
 }
 
