@@ -126,6 +126,7 @@ func (a *refreshAttempt) submitHandshake(ctx context.Context, generation generat
 	isDelegated := prepared.request.GetProposeUpdate().GetDelegate()
 	g.device.refresher.handleEvent(refresh.RequestPrepared{ID: a.ID, IsDelegated: isDelegated})
 	if isDelegated {
+		prepared.request.GetProposeUpdate().Contended = a.IsContended
 		return g.submitDelegation(ctx, prepared)
 	}
 	return g.submit(ctx, prepared)

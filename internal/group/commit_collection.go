@@ -52,7 +52,10 @@ func (q *commitQueue) joinCollection(w *waiter, now time.Time) {
 
 // limitCollection bounds the time for which a proposal that exists now waits for the others.
 func (q *commitQueue) limitCollection(now time.Time) {
-	duration := min(collectionTimePerLeaf*time.Duration(max(q.expectedCount-q.serialCount, 0)), maxCollectionTime)
+	if q.expectedCount > 1 { // The group stays sealed until its last refresh in any case.
+		return
+	}
+	duration := baseCollectionTime
 	for _, w := range q.waiters {
 		if w.owesProposal {
 			duration = max(duration, baseCollectionTime<<min(w.collectionCount-1, maxCollectionDoublings))
@@ -86,11 +89,6 @@ func (q *commitQueue) finishCollection(fallback *waiter) *waiter {
 	next := q.findFirst(func(w *waiter) bool { return w.requestCount > 0 && w.Proposal != nil })
 	if next == nil {
 		return fallback
-	}
-	// One commit for several refreshes is worth a sibling's time. Unlike an invited member, it has a generation.
-	committer := q.findFirst(func(w *waiter) bool { return w.requestCount > 0 && w.Proposal != nil && !w.IsBehind })
-	if committer != nil && q.countProposals() > 1 {
-		next, committer.Delegates = committer, false
 	}
 	next.turnCount = max(next.turnCount, q.sharedTurnCount) // Any other commit would void the proposals.
 	return next

@@ -19,10 +19,6 @@ const (
 	// user who has missed earlier collections.
 	baseCollectionTime     = 250 * time.Millisecond
 	maxCollectionDoublings = 2
-	// A group stays sealed until its last refresh, so a delegated one waits for the others: for
-	// collectionTimePerLeaf for each stale leaf beyond serialCount, up to maxCollectionTime. See journal/recall.md.
-	collectionTimePerLeaf = 150 * time.Millisecond
-	maxCollectionTime     = 1250 * time.Millisecond
 
 	// Up to maxDelegations members are invited in turn to commit a delegated refresh. Each has
 	// baseDelegationTerm, plus the time to compute and upload one path ciphertext for each member.

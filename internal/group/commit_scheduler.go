@@ -35,10 +35,8 @@ type Arrival struct {
 	OnlyEndsEpoch bool
 	// Delegates means that a member who does not wait should commit Proposal.
 	Delegates bool
-	// IsBehind marks a delegating sender that would have to replay commits before it could commit.
-	IsBehind bool
-	IsResync bool
-	// StaleLeafCount is the group's. It is set for a delegation, which waits for the other stale leaves' proposals.
+	IsResync  bool
+	// StaleLeafCount is the group's. It is set for a request that waits for the other stale leaves' proposals.
 	StaleLeafCount int
 }
 

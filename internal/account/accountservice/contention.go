@@ -21,8 +21,10 @@ const (
 	negligibleWeight = 0.1
 	// assumedColleagueCount is the number of users from whom the members of a group are drawn.
 	assumedColleagueCount = 3000
-	// A smaller group than minContendedMemberCount often has no connected member to commit.
-	minContendedMemberCount = 8
+	// With breakEvenLeafCount other stale leaves on average, lost commits cost as much as needless proposals.
+	breakEvenLeafCount = 0.5
+	// In a smaller group than minContendedMemberCount, commits in turn are as fast as a collection.
+	minContendedMemberCount = 3
 )
 
 // contentionEstimator infers from the recent revocations of one shard in which groups the refreshes of an
@@ -52,7 +54,7 @@ func (e *contentionEstimator) recordRevocation(organization string, now time.Tim
 	e.weights[organization] = decayingWeight{e.weights[organization].computeValue(now) + 1, now}
 }
 
-// estimateMemberCount returns the size of a group in which one other user is expected to refresh, or zero.
+// estimateMemberCount returns the size of a group with breakEvenLeafCount other stale leaves, or zero.
 func (e *contentionEstimator) estimateMemberCount(organization string, shardCount int, now time.Time) uint32 {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -60,7 +62,8 @@ func (e *contentionEstimator) estimateMemberCount(organization string, shardCoun
 	if weight < minRecallWeight {
 		return 0
 	}
-	return max(uint32(assumedColleagueCount/((weight-1)*float64(shardCount))), minContendedMemberCount)
+	otherUserCount := (weight - 1) * float64(shardCount)
+	return max(1+uint32(breakEvenLeafCount*assumedColleagueCount/otherUserCount), minContendedMemberCount)
 }
 
 // estimateContendedSize returns AccountUpdate.contended_member_count for the account state.

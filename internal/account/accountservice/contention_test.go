@@ -16,7 +16,7 @@ func TestOnlyARecallIsContended(t *testing.T) {
 	for range 6 {
 		estimator.recordRevocation("initech", now)
 	}
-	requireEqual(t, "the size for 40 other users", estimator.estimateMemberCount("initech", 8, now), 75)
+	requireEqual(t, "the size for 40 other users", estimator.estimateMemberCount("initech", 8, now), 38)
 	for range 1000 {
 		estimator.recordRevocation("initech", now)
 	}

@@ -45,6 +45,8 @@ type StartAttempt struct {
 	RevocationCount uint64
 	// IsUrgent means that other members wait, so the attempt precedes others for the CPU and the link.
 	IsUrgent bool
+	// IsContended means that other users probably refresh the group too, and a proposal should wait for theirs.
+	IsContended bool
 	// FailureCount is the number of consecutive errors, for which the attempt first backs off.
 	FailureCount int
 	// Conflict is that of the previous attempt.

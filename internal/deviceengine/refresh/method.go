@@ -16,7 +16,7 @@ const (
 
 // planAttempt chooses the cheapest method, whose cost does not depend on the backlog.
 func (s *Scheduler) planAttempt(l *leaf) StartAttempt {
-	attempt := StartAttempt{ID: l.ID, RevocationCount: l.targetCount, Conflict: l.conflict}
+	attempt := StartAttempt{ID: l.ID, RevocationCount: l.targetCount, Conflict: l.conflict, IsContended: s.isContended(l)}
 	attempt.IsUrgent = l.hasWaitingSender || l.hadConflict
 	if l.outcome == OutcomeError {
 		attempt.FailureCount = l.failureCount
@@ -33,7 +33,7 @@ func (s *Scheduler) planAttempt(l *leaf) StartAttempt {
 		attempt.Method = MethodResync
 	case l.State == StateInvited:
 		attempt.Method = MethodJoin
-	case l.allowsDelegation() && (l.conflict != nil || s.isContended(l) || s.Config.AlwaysDelegate),
+	case l.allowsDelegation() && (l.conflict != nil || attempt.IsContended || s.Config.AlwaysDelegate),
 		maxCiphertexts > 0 && s.isDownloadSlower(l, maxCiphertexts):
 		attempt.Method = MethodDelegate
 	default:

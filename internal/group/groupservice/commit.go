@@ -10,6 +10,9 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
+// The groups with at least minExpeditedLeafCount stale leaves are validated first, because their commits take longest.
+const minExpeditedLeafCount = 64
+
 // handshakeCall is a commit or an Update proposal. Its methods are called with the group's lock held,
 // except those that run inside runUnlocked.
 type handshakeCall struct {
@@ -18,7 +21,7 @@ type handshakeCall struct {
 	handshake     *group.Handshake
 	afterSequence uint64
 	// The request's flags.
-	canPropose, delegates, isInvited, onlyEndsEpoch bool
+	canPropose, delegates, isContended, isInvited, onlyEndsEpoch bool
 
 	// The state that readRows read last, and the coordinator's lockCount for which it is current.
 	readLockCount   uint64
@@ -208,7 +211,7 @@ func (c *handshakeCall) admitCommit(held group.HeldProposals) error {
 // validateInEpoch runs validate on a worker, unless the epoch ends while it is queued.
 func (c *handshakeCall) validateInEpoch(validate func(*group.Epoch) error) error {
 	workers := c.ordinaryWorkers
-	if c.hasTurn {
+	if c.hasTurn || c.staleLeafCount >= minExpeditedLeafCount && c.isUrgent() {
 		workers = c.turnWorkers
 	} else if c.isUrgent() {
 		workers = c.refreshWorkers
@@ -305,7 +308,7 @@ func (c *call) submitUpdate(request *korvelv1.ProposeUpdateRequest) (*korvelv1.C
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
 	h := &handshakeCall{call: c, coordinator: coordinator, handshake: handshake, afterSequence: request.AfterSequence}
-	h.canPropose, h.delegates = true, request.Delegate
+	h.canPropose, h.delegates, h.isContended = true, request.Delegate, request.Contended
 	err = coordinator.runUnlocked(h.admitUpdate)
 	coordinator.observeEpoch(max(h.epoch, coordinator.epoch))
 	return h.answerConflict(err)

@@ -76,8 +76,8 @@ func (c *handshakeCall) buildArrival() group.Arrival {
 		arrival.Class, arrival.RevocationCount, arrival.Delegates = group.ClassRefresh, c.handshake.GetClaimedCount(), c.delegates
 		arrival.IsResync, arrival.CanPropose = c.handshake.IsExternal(), !c.handshake.IsExternal()
 	}
-	if arrival.Delegates {
-		arrival.StaleLeafCount, arrival.IsBehind = c.staleLeafCount, c.isBehind
+	if arrival.Delegates && c.isContended { // Unlike an invited member, the sibling has a generation at hand.
+		arrival.StaleLeafCount, arrival.Delegates = c.staleLeafCount, c.isBehind
 	}
 	return arrival
 }

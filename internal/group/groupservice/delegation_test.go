@@ -85,11 +85,22 @@ func (f *fixture) buildInvitedCommit(i invitation) *korvelv1.CommitRequest {
 
 // startDelegation seals owner's leaf and submits its delegated refresh.
 func (f *fixture) startDelegation(owner *grouptest.Member) (*korvelv1.ProposeUpdateRequest, <-chan *korvelv1.Response) {
+	request := f.buildDelegation(owner)
+	return request, f.startRequest(owner, request)
+}
+
+func (f *fixture) startContendedRefresh(owner *grouptest.Member) <-chan *korvelv1.Response {
+	request := f.buildDelegation(owner)
+	request.Contended = true
+	return f.startRequest(owner, request)
+}
+
+func (f *fixture) buildDelegation(owner *grouptest.Member) *korvelv1.ProposeUpdateRequest {
 	f.sealMember(owner, 1)
 	owner.IssueCredential(1)
 	request := owner.BuildUpdate()
 	request.Delegate = true
-	return request, f.startRequest(owner, request)
+	return request
 }
 
 func (f *fixture) requireAgreement() {
@@ -267,8 +278,7 @@ func TestDelegationsOfARecallShareOneCommit(t *testing.T) {
 			var replies []<-chan *korvelv1.Response
 			for _, owner := range f.members[1 : 1+ownerCount] {
 				time.Sleep(arrivalInterval)
-				_, responses := f.startDelegation(owner)
-				replies = append(replies, responses)
+				replies = append(replies, f.startContendedRefresh(owner))
 			}
 			f.commitCollection(f.members[1], replies)
 			if hasWaited := time.Since(start) > ownerCount*arrivalInterval; hasWaited != (absentCount > 0) {
@@ -284,11 +294,11 @@ func TestCollectionWaitsForProposalsThatAwaitValidation(t *testing.T) {
 		for _, member := range f.members {
 			f.sealMember(member, 1)
 		}
-		_, turns := f.startDelegation(f.members[0])
+		turns := f.startContendedRefresh(f.members[0])
 		time.AfterFunc(3*time.Second, occupyWorkers(f.cluster.Service(groupShard).(*service).refreshWorkers))
-		_, second := f.startDelegation(f.members[1])
-		_, third := f.startDelegation(f.members[2])
-		if turn := (<-turns).GetCommit().GetConflict(); len(turn.GetProposals()) == 0 {
+		second := f.startContendedRefresh(f.members[1])
+		third := f.startContendedRefresh(f.members[2])
+		if turn := (<-turns).GetCommit().GetConflict(); len(turn.GetProposals()) != 2 {
 			t.Errorf("the first sibling got %v, expected a turn with the queued proposals", turn)
 		}
 		<-second

@@ -44,8 +44,7 @@ func (f *fixture) recallMembers(owners []*grouptest.Member) {
 	}
 	var replies []<-chan *korvelv1.Response
 	for _, owner := range owners {
-		_, responses := f.startDelegation(owner)
-		replies = append(replies, responses)
+		replies = append(replies, f.startContendedRefresh(owner))
 	}
 	f.commitCollection(owners[0], replies)
 }

@@ -16,7 +16,7 @@ const maxDelegationTime = 4 * time.Second
 func (c *call) awaitTurn(coordinator *coordinator, arrival group.Arrival, memberCount int) group.Turn {
 	scheduler, start := &coordinator.scheduler, time.Now()
 	timeout := maxWaitTime
-	if arrival.Delegates {
+	if arrival.Delegates || arrival.StaleLeafCount > 0 {
 		timeout = maxDelegationTime
 	}
 	scheduler.SetBacklog(c.refreshWorkers.measureBacklog())

@@ -45,6 +45,9 @@ func (b *Batch) EndPosition() uint64 { return b.start + uint64(len(b.buffer)) }
 // AppendRecord adds the record prefix+body and returns its position.
 func (b *Batch) AppendRecord(prefix, body []byte) uint64 {
 	position := b.EndPosition()
+	if len(b.buffer)+len(body) > cap(b.buffer) { // append would copy a burst five times, and delay every shard.
+		b.buffer = slices.Grow(b.buffer, 2*len(b.buffer)+len(body))
+	}
 	b.buffer = binary.LittleEndian.AppendUint32(b.buffer, 0) // the checksum, set by Log.WriteBatch
 	b.buffer = binary.LittleEndian.AppendUint32(b.buffer, uint32(len(prefix)+len(body)))
 	b.buffer = append(append(b.buffer, prefix...), body...)

@@ -939,7 +939,10 @@ type ProposeUpdateRequest struct {
 	AfterSequence uint64                 `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	// The proposal is a refresh, and the service should invite a connected member to commit it. The reply has
 	// a sequence once a commit in the log has refreshed the leaf. The proposal may lack its membership tag.
-	Delegate      bool `protobuf:"varint,10,opt,name=delegate,proto3" json:"delegate,omitempty"`
+	Delegate bool `protobuf:"varint,10,opt,name=delegate,proto3" json:"delegate,omitempty"`
+	// With delegate: the sender could commit, but expects other users to refresh the group too. The service waits
+	// for the proposals of the other stale leaves, and gives the reservation to one of their senders.
+	Contended     bool `protobuf:"varint,11,opt,name=contended,proto3" json:"contended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +994,13 @@ func (x *ProposeUpdateRequest) GetAfterSequence() uint64 {
 func (x *ProposeUpdateRequest) GetDelegate() bool {
 	if x != nil {
 		return x.Delegate
+	}
+	return false
+}
+
+func (x *ProposeUpdateRequest) GetContended() bool {
+	if x != nil {
+		return x.Contended
 	}
 	return false
 }
@@ -2633,12 +2643,13 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	" \x01(\bR\ainvited\x12'\n" +
 	"\x0fmembership_tags\x18\v \x03(\fR\x0emembershipTags\x12-\n" +
 	"\x12abridged_signature\x18\x0e \x01(\fR\x11abridgedSignature\x12&\n" +
-	"\x0fonly_ends_epoch\x18\x0f \x01(\bR\ronlyEndsEpoch\"u\n" +
+	"\x0fonly_ends_epoch\x18\x0f \x01(\bR\ronlyEndsEpoch\"\x93\x01\n" +
 	"\x14ProposeUpdateRequest\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposal\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12\x1a\n" +
 	"\bdelegate\x18\n" +
-	" \x01(\bR\bdelegate\"]\n" +
+	" \x01(\bR\bdelegate\x12\x1c\n" +
+	"\tcontended\x18\v \x01(\bR\tcontended\"]\n" +
 	"\x0eCommitResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\bconflict\x18\x02 \x01(\v2\x13.korvel.v1.ConflictR\bconflict\"\xd3\x02\n" +

@@ -355,6 +355,7 @@ func (m *ProposeUpdateRequest) CloneVT() *ProposeUpdateRequest {
 	r := new(ProposeUpdateRequest)
 	r.AfterSequence = m.AfterSequence
 	r.Delegate = m.Delegate
+	r.Contended = m.Contended
 	if rhs := m.Proposal; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1703,6 +1704,16 @@ func (m *ProposeUpdateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Contended {
+		i--
+		if m.Contended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Delegate {
 		i--
@@ -3394,6 +3405,9 @@ func (m *ProposeUpdateRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterSequence))
 	}
 	if m.Delegate {
+		n += 2
+	}
+	if m.Contended {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5913,6 +5927,26 @@ func (m *ProposeUpdateRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Delegate = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Contended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Contended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
