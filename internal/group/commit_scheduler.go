@@ -118,7 +118,11 @@ func (s *CommitScheduler) Enter(arrival Arrival, memberCount int, now time.Time)
 
 // SetBacklog takes the time for which refreshes now wait for validation. A collection lasts that much longer,
 // so that it includes the proposals which reached the leader in time.
-func (s *CommitScheduler) SetBacklog(backlog time.Duration) { s.queues[ClassRefresh].backlog = backlog }
+func (s *CommitScheduler) SetBacklog(backlog time.Duration) {
+	if q := &s.queues[ClassRefresh]; backlog > q.backlog || !q.isCollecting() {
+		q.backlog = backlog
+	}
+}
 
 // Poll returns the turn of a request that has entered. It is zero once the user has left the queue.
 func (s *CommitScheduler) Poll(arrival Arrival, now time.Time) Turn {

@@ -295,7 +295,7 @@ func TestCollectionWaitsForProposalsThatAwaitValidation(t *testing.T) {
 			f.sealMember(member, 1)
 		}
 		turns := f.startContendedRefresh(f.members[0])
-		time.AfterFunc(3*time.Second, occupyWorkers(f.cluster.Service(groupShard).(*service).refreshWorkers))
+		time.AfterFunc(2500*time.Millisecond, occupyWorkers(f.cluster.Service(groupShard).(*service).refreshWorkers))
 		second := f.startContendedRefresh(f.members[1])
 		third := f.startContendedRefresh(f.members[2])
 		if turn := (<-turns).GetCommit().GetConflict(); len(turn.GetProposals()) != 2 {
