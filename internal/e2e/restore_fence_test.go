@@ -56,7 +56,7 @@ func TestSyncGroupDuringARestoreThatLosesARejoin(t *testing.T) {
 	s.verifyConvergence(group, phone, s.colleague)
 }
 
-func TestRebuildWaitsForAConnectedMembersKeyPackages(t *testing.T) {
+func TestRebuildEvictsAConnectedMemberWhoHasYetToUpload(t *testing.T) {
 	s := newRestoreScenario(t)
 	// The hook keeps the phone from rebuilding, and from replacing the KeyPackages that the revocation voids.
 	phone := s.linkDevice("phone", func(config *deviceengine.Config) { config.Hooks.DisableRefresh = true })
@@ -73,9 +73,7 @@ func TestRebuildWaitsForAConnectedMembersKeyPackages(t *testing.T) {
 	s.waitForKind(phone, group, deviceengine.EventRestored)
 
 	s.colleague.Connect()
-	uploadResult := make(chan error, 1)
-	time.AfterFunc(time.Second, func() { uploadResult <- phone.UploadKeyPackages(s.ctx, 1) })
 	later := s.sendMessages(s.colleague, group, "later", 1)
-	s.requireNoError(errors.Join(<-uploadResult, phone.SyncGroup(s.ctx, group)))
+	s.requireNoError(phone.SyncGroup(s.ctx, group))
 	s.waitForTexts(later, phone)
 }

@@ -23,7 +23,7 @@ func (s *restoreScenario) linkPhoneWithoutUploads() *fixture.Device {
 }
 
 // The phone's rebuild gives its leaf a newer credential than that of the last-resort KeyPackage in the first backup.
-func TestSecondRestoreReplacesTheLeafOfTheFirstRebuilder(t *testing.T) {
+func TestSecondRestoreDeliversLaterMessagesToTheFirstRebuilder(t *testing.T) {
 	s := newRestoreScenario(t)
 	phone := s.linkPhoneWithoutUploads()
 	group := s.groups[0]
@@ -45,7 +45,7 @@ func TestSecondRestoreReplacesTheLeafOfTheFirstRebuilder(t *testing.T) {
 }
 
 // A removal does not wait for the rebuild. It changes the user's leaf by a commit that the laptop cannot follow.
-func TestRestoreReplacesALeafThatChangesDuringTheRebuild(t *testing.T) {
+func TestRestoreDeliversLaterMessagesIfALeafChangesDuringTheRebuild(t *testing.T) {
 	s := newRestoreScenario(t)
 	var beforeCommit atomic.Pointer[func()]
 	rebuilder := s.enrolUser("rebuilder", func(config *deviceengine.Config) {
@@ -86,8 +86,8 @@ func TestRestoreReplacesALeafThatChangesDuringTheRebuild(t *testing.T) {
 	s.waitForTexts(later, s.laptop, phone)
 }
 
-func TestRestoreRepeatsAnUnansweredClaim(t *testing.T) {
-	const unansweredClaimCount = 5 // An ordinary repair makes no more.
+func TestRestoreDeliversLaterMessagesAfterUnansweredClaims(t *testing.T) {
+	const unansweredClaimCount = 5 // A rebuild makes no more.
 	s := newRestoreScenario(t)
 	var mutex sync.Mutex
 	unansweredClaims := map[string]bool{}
