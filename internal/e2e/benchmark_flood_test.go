@@ -64,10 +64,13 @@ type flood struct {
 // computeLargeBacklog spreads most of the byte quota over 3,000 groups.
 func computeLargeBacklog(int) int { return 160 << 10 }
 
+// computeConflictBacklog stays just below the size up to which a conflict carries the backlog.
+func computeConflictBacklog(memberCount int) int { return 28<<10 + 256*memberCount }
+
 // computeReplayedBacklog stays just below the size from which the phone resyncs instead of downloading it.
 func computeReplayedBacklog(memberCount int) int {
 	if memberCount > 512 {
-		return 28<<10 + 256*memberCount
+		return computeConflictBacklog(memberCount)
 	}
 	return 1500 + 98*memberCount
 }
@@ -78,6 +81,7 @@ var floods = []flood{
 	{name: "large_backlog_size_20", groupSize: 20, computeBacklog: computeLargeBacklog},
 	{name: "large_backlog_size_2000", groupSize: 2000, computeBacklog: computeLargeBacklog},
 	{name: "replayed_backlog", groupSize: 20, computeBacklog: computeReplayedBacklog},
+	{name: "conflict_backlog", groupSize: 20, computeBacklog: computeConflictBacklog},
 	{name: "tree_sized_backlog", groupSize: 20, computeBacklog: func(memberCount int) int { return 390 * memberCount }},
 	{name: "hijacked_leaves", groupSize: 20, hijacksLeaves: true, isPhoneLockedOut: true},
 	{name: "replaced_leaves", groupSize: 500, replacesLeaves: true},
