@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -95,7 +96,8 @@ func followLedgers(ctx context.Context, output io.Writer, client *cluster.Node, 
 		if err == nil && !wasCurrent {
 			fmt.Fprintf(output, "%s the copy is current\n", now)
 		} else if err != nil && (wasCurrent || isFirst) && ctx.Err() == nil {
-			fmt.Fprintf(output, "%s the copy is not current: %v\n", now, err)
+			failures := strings.Split(err.Error(), "\n")
+			fmt.Fprintf(output, "%s the copy is not current for %d shards, such as %s\n", now, len(failures), failures[0])
 		}
 		wasCurrent = err == nil
 	}

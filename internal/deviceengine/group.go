@@ -228,6 +228,8 @@ type group struct {
 	sendWindow *sendWindow
 	// timerTime is the due time of the latest maintenance timer.
 	timerTime int64
+	// seenRemovals replaces the rows of rememberRemoval on a device without a store.
+	seenRemovals map[string]uint64
 	// lossCount counts the recent losses of the state, for the backoff between resyncs.
 	lossCount uint8
 	// queuedBytes is the share of queue in Device.queuedBytes.

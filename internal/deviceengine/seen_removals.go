@@ -16,7 +16,7 @@ import (
 )
 
 // The service repeats lost removals from its ledgers. In case the operator has trusted one that lacks a
-// removal, a device with a store also remembers those that it has seen, and repeats them before it sends (P9).
+// removal, a device also remembers those that it has seen, and repeats them before it sends (P9).
 
 // formatRemovalKey hides user, because a store does not encrypt its keys.
 func (g *group) formatRemovalKey(user string) string {
@@ -26,17 +26,27 @@ func (g *group) formatRemovalKey(user string) string {
 }
 
 func (t *transaction) rememberRemoval(user string, sequence uint64) {
-	if t.group.device.writer != nil {
+	g := t.group
+	if g.device.writer != nil {
 		value := append(binary.AppendUvarint(nil, sequence), user...)
-		t.removalChanges = append(t.removalChanges, store.Change{Key: t.group.formatRemovalKey(user), Value: value})
+		t.removalChanges = append(t.removalChanges, store.Change{Key: g.formatRemovalKey(user), Value: value})
+		return
 	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.seenRemovals == nil {
+		g.seenRemovals = map[string]uint64{}
+	}
+	g.seenRemovals[user] = sequence
 }
 
 // readSeenRemovals returns the sequence of each user's latest removal, as far as the writer has stored them.
 func (g *group) readSeenRemovals() (map[string]uint64, error) {
 	sequences := map[string]uint64{}
 	if g.device.writer == nil {
-		return sequences, nil
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		return maps.Clone(g.seenRemovals), nil
 	}
 	err := g.device.config.Store.Scan(removalPrefix+g.id.String(), func(key string, value []byte) error {
 		sequence, size := binary.Uvarint(value)

@@ -57,6 +57,8 @@ type flood struct {
 	// the GroupInfo. With isPhoneLockedOut the phone has applied those commits.
 	hijacksLeaves, isPhoneLockedOut bool
 	paddingBytes                    int
+	// resyncs: an external commit precedes the backlog, so the phone cannot skip it.
+	resyncs bool
 	// computeBacklog, if set, returns the number of bytes that the thief sends to one of the user's groups.
 	computeBacklog func(memberCount int) int
 }
@@ -66,6 +68,11 @@ func computeLargeBacklog(int) int { return 160 << 10 }
 
 // computeConflictBacklog stays just below the size up to which a conflict carries the backlog.
 func computeConflictBacklog(memberCount int) int { return 28<<10 + 256*memberCount }
+
+// computeBacklogAfterResync leaves room in the conflict for the commit.
+func computeBacklogAfterResync(memberCount int) int {
+	return computeConflictBacklog(memberCount) - 90*memberCount
+}
 
 // computeReplayedBacklog stays just below the size from which the phone resyncs instead of downloading it.
 func computeReplayedBacklog(memberCount int) int {
@@ -82,6 +89,7 @@ var floods = []flood{
 	{name: "large_backlog_size_2000", groupSize: 2000, computeBacklog: computeLargeBacklog},
 	{name: "replayed_backlog", groupSize: 20, computeBacklog: computeReplayedBacklog},
 	{name: "conflict_backlog", groupSize: 20, computeBacklog: computeConflictBacklog},
+	{name: "resync_and_backlog", groupSize: 20, resyncs: true, computeBacklog: computeBacklogAfterResync},
 	{name: "tree_sized_backlog", groupSize: 20, computeBacklog: func(memberCount int) int { return 390 * memberCount }},
 	{name: "hijacked_leaves", groupSize: 20, hijacksLeaves: true, isPhoneLockedOut: true},
 	{name: "replaced_leaves", groupSize: 500, replacesLeaves: true},
@@ -236,6 +244,11 @@ func (p *floodPopulation) floodGroup(ctx context.Context, index int) error {
 		return err
 	} else if p.flood.computeBacklog == nil {
 		return nil
+	}
+	if p.flood.resyncs {
+		if err := p.laptop.ResyncGroup(ctx, p.groups[index]); err != nil {
+			return err
+		}
 	}
 	for message := range slices.Chunk(make([]byte, p.flood.computeBacklog(p.sizes[index])), deviceengine.MaxPlaintextBytes) {
 		if _, err := p.laptop.Send(ctx, p.groups[index], message); err != nil {

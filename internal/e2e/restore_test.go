@@ -466,6 +466,23 @@ func TestRestoreWithATrustedLedgerThatLacksARemoval(t *testing.T) {
 	}
 }
 
+func TestDeviceWithoutAStoreRepeatsARemovalThatTheLedgerLacks(t *testing.T) {
+	s := newRestoreScenario(t)
+	bot := s.enrolUser("bot", func(config *deviceengine.Config) { config.Store = nil })
+	group, err := bot.CreateGroupWith(s.ctx, s.colleague.User())
+	s.requireNoError(err)
+	s.colleague.Disconnect()
+	rollBack := s.createBackup()
+	s.requireSuccess(bot.RemoveMembers(s.ctx, group, s.colleague.User()))
+	rollBack((*localcluster.Node).EraseLedger)
+	s.resumeShards(restore.Options{Policy: restore.TrustNewestCopy})
+
+	s.sendMessages(bot, group, "later", 1)
+	if members, _ := bot.ListMembers(group); len(members) != 1 {
+		t.Fatalf("the members are %v, expected only %s", members, bot.User())
+	}
+}
+
 // The rebuild of 1,000 leaves takes several commits.
 func TestRestoreOfALargeGroupWithOfflineMembers(t *testing.T) {
 	s := newRestoreScenario(t)

@@ -13,6 +13,10 @@ import (
 // blockedRetryMilliseconds is the retry delay of a commit that yields to a reservation.
 const blockedRetryMilliseconds = 100
 
+// A sender delegates because its link is slow. If that fails, it gets its backlog only up to about the size of a
+// resync. Hundreds of delegations can fail at once, so the replay limit would let a thief fill that link (P3).
+const baseDelegatedReplayBytes, delegatedReplayBytesPerMember = 2 << 10, 100
+
 // answerConflict waits for the sender's turn and tells it how to make its next attempt. An error other
 // than group.ErrConflict is returned as it is.
 func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, error) {
@@ -126,6 +130,9 @@ func (c *handshakeCall) readConflict(turn group.Turn, turnEpoch uint64) (*korvel
 	request := &korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true}
 	if c.ordinaryTurn != nil && c.handshake.IsCommit() && !c.onlyEndsEpoch && turn.ReservedFor == 0 && !turn.SubmitProposal {
 		request = buildHeadRequest(c.afterSequence) // The records were pushed while the request waited in vain.
+	} else if c.delegates && !turn.SubmitProposal && len(turn.Proposals) == 0 {
+		maxBytes := baseDelegatedReplayBytes + delegatedReplayBytesPerMember*uint32(c.memberCount)
+		request = &korvelv1.FetchRequest{AfterSequence: c.afterSequence, MaxBytes: maxBytes, OnlyIfComplete: true}
 	}
 	missed, err := c.fetchReplay(request)
 	return &korvelv1.Conflict{Epoch: missed.GetEpoch(), HeadSequence: missed.GetHeadSequence(), Records: missed.GetRecords()}, err
