@@ -46,6 +46,8 @@ replays up to the service's limit, because a resync cannot share its epoch with 
 At 8 missed commits per group, the limit in records alone took 19.4 MB and 3.7 s, and the limit in bytes 9.2 MB and 2.4 s. Compressing
 the pruned tree accounts for 1.2 MB of that.
 
+Since a resync downloads only a [patch](quotas.md#tree-patches), the limit is a quarter of the pruned tree plus 2 KiB.
+
 On an idle 32-core machine, 60,000 missed commits took 2.01 s and 600,000 took 2.08 s (one run each).
 
 ## What failed

@@ -115,6 +115,20 @@ make the Welcome always succeed. Now the state machine checks the outcome: a reb
 | Keep the leaf, and deposit for its user anyway | Senders refuse a deposit for a user with a leaf, and that check limits what a node can ask for |
 | Evict | Chosen. It needs no new row or command. It costs one account read and two Raft entries for each such user, and a deposit in each epoch until they return |
 
+## Joins that a restore interrupts
+
+`workloads/restore.toml` once showed an unexplained gap. It ran with other seeds, and in three variants: offline siblings that return
+during the restores, four more revocations around the first restore, and a kill, a pause and a partition. Three runs shared each
+8-core machine. Of 42 runs, 8 failed.
+
+| Runs | Cause | Fix |
+|---|---|---|
+| 2 | A resync was applied just before the nodes stopped. A sibling followed it and deleted its secrets. The transport sent it again after the restore, and the rebuild started from it | An external commit carries its incarnation in `after_sequence`, and conflicts after a restore. A creation has no cursor, so a device resyncs if it was accepted in a later incarnation than its credential's |
+| 1 | The restore lost a rejoin while the device read its eviction. The service refused the deposits, and the device took that as final | A refusal for lack of membership ends the join instead of causing a gap |
+| 5 | The simulator's stolen copy decrypted no control probe. Its original had made the inner commit that follows a restore, which a copy cannot follow | The simulator copies again and repeats the probe. It keeps the keys of both copies |
+
+The next 45 runs, with new seeds, had no violation and no failed call.
+
 ## Planted bugs
 
 All on `workloads/restore.toml`, which shows no violation without them.
