@@ -38,14 +38,15 @@ var (
 // SQLite is a Store in one SQLite file. Values are encrypted and bound to their keys; keys are not
 // encrypted. A replaced or deleted value leaves the files about a second later, and at Close.
 type SQLite struct {
-	aead         cipher.AEAD
-	lock         *sql.DB
-	database     *sql.DB
-	getStatement *sql.Stmt
-	writes       chan pendingWrite
-	closing      chan struct{}
-	closeOnce    sync.Once
-	writer       sync.WaitGroup
+	aead      cipher.AEAD
+	lock      *sql.DB
+	database  *sql.DB
+	writes    chan pendingWrite
+	closing   chan struct{}
+	closeOnce sync.Once
+	writer    sync.WaitGroup
+
+	getStatement, setStatement, deleteStatement *sql.Stmt
 }
 
 // OpenSQLite opens or creates the store at path. key is KeyBytes random bytes that the application
@@ -129,8 +130,12 @@ func (s *SQLite) initialize() error {
 	if _, err := s.decryptValue(keyCheckLabel, keyCheck); err != nil {
 		return ErrWrongKey
 	}
-	s.getStatement, err = s.database.Prepare("SELECT value FROM entries WHERE key = ?")
-	return err
+	var getErr, setErr, deleteErr error
+	s.getStatement, getErr = s.database.Prepare("SELECT value FROM entries WHERE key = ?")
+	s.setStatement, setErr = s.database.Prepare(
+		"INSERT INTO entries VALUES (?, ?) ON CONFLICT DO UPDATE SET value = excluded.value")
+	s.deleteStatement, deleteErr = s.database.Prepare("DELETE FROM entries WHERE key = ?")
+	return errors.Join(getErr, setErr, deleteErr)
 }
 
 func (s *SQLite) encryptValue(key string, value []byte) []byte {

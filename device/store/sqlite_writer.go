@@ -78,14 +78,7 @@ func (s *SQLite) commitBatch(batch []pendingWrite) error {
 		return err
 	}
 	defer func() { _ = transaction.Rollback() }()
-	set, err := transaction.Prepare("INSERT INTO entries VALUES (?, ?) ON CONFLICT DO UPDATE SET value = excluded.value")
-	if err != nil {
-		return err
-	}
-	remove, err := transaction.Prepare("DELETE FROM entries WHERE key = ?")
-	if err != nil {
-		return err
-	}
+	set, remove := transaction.Stmt(s.setStatement), transaction.Stmt(s.deleteStatement)
 	for _, write := range batch {
 		for _, change := range write.changes {
 			if change.Value == nil {
