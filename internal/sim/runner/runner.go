@@ -106,6 +106,7 @@ type worker struct {
 	// malformedCommits is the set of each malformedCommit that a device has reported.
 	malformedCommits sync.Map
 	scheduled        scheduledTraffic
+	reservedHeap     [][]byte
 	depositLog       depositLog
 }
 
@@ -151,7 +152,8 @@ func (w *worker) selectPhases() (phases []func(context.Context) error, err error
 	phases = append(phases, w.connectCluster, w.selectShare)
 	finalPhases := []func(context.Context) error{w.prepareRevocations, w.runMeasuredPhase, w.saveMeasurements, w.verifyRun}
 	if w.DerivesPopulation {
-		return append(append(phases, w.derivePopulation, w.joinBarrier, w.verifySample, w.waitForWorkers), finalPhases...), nil
+		phases = append(phases, w.derivePopulation, w.reserveHeap, w.joinBarrier, w.verifySample, w.waitForWorkers)
+		return append(phases, finalPhases...), nil
 	}
 	phases = append(phases, w.joinWorkers)
 	if w.SavePopulation != "" {
@@ -209,6 +211,7 @@ func (w *worker) runMeasuredPhase(ctx context.Context) error {
 		previousCount := w.shared.SetSlotCount(int(math.Round(backgroundCoreFraction * float64(runtime.GOMAXPROCS(0)))))
 		defer w.shared.SetSlotCount(previousCount)
 	}
+	w.reservedHeap = nil
 	runtime.GC()
 	sleepUntil(ctx, w.startedAt.Add(w.MinSetupDuration))
 	lastArrival, err := w.waitForAllWorkers(ctx)
