@@ -17,7 +17,7 @@ const (
 )
 
 const (
-	// slotLimitDivisor is the number of memberships charged for a new group. It bounds the number of groups
+	// CreationCost is the number of memberships charged for a new group. It bounds the number of groups
 	// that a thief adds to a revocation, as the quota itself bounds their sizes.
 	CreationCost = 20
 	// slotLimitDivisor derives servicepb.Inviter.SlotLimit from the quota of memberships.
@@ -97,7 +97,7 @@ func (e *editor) chargeMemberships(count uint64, chargeID []byte, defaults *serv
 		e.setRow(tableQuota, nil, row)
 	}
 	e.result.Charge = &servicepb.ChargeResponse{Inviter: &servicepb.Inviter{
-		User: e.user, SlotLimit: memberships.limit / CreationCost, Organizations: []string{GetOrganization(e.Account)},
+		User: e.user, SlotLimit: memberships.limit / slotLimitDivisor, Organizations: []string{GetOrganization(e.Account)},
 	}}
 	return nil
 }
