@@ -29,7 +29,7 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	for resource, isSlow := range n.speed.verdict.Load().IsSlow {
 		emit("slow_"+slowness.Resource(resource).String(), "1 while the node takes no work because this resource is slow.", toGauge[isSlow])
 	}
-	emit("processor_wait_seconds", "Recent mean wait of a goroutine that is ready to run.",
+	emit("processor_wait_seconds", "Recent median wait of a goroutine that is ready to run.",
 		n.transport.GetProcessorMeter().GetState().Delay.Seconds())
 	link := n.GetLink().GetStatistics()
 	emit("link_window_bytes", "Limit of the ordinary bytes in flight on the node's network link.", float64(link.WindowBytes))

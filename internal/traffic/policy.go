@@ -59,7 +59,7 @@ type Policy struct {
 	PoolDivisor, SessionDivisor int64
 	// Timeout bounds the time from a request's arrival to its start on the leader.
 	Timeout time.Duration
-	// AppendsRecord marks a request that causes pushes, and so waits while they lag by over MaxPushLag.
+	// AppendsRecord marks a request that causes pushes, so its rate follows their lag.
 	// Later commits invalidate it, so the newest goes first once the oldest has waited for StaleAge.
 	AppendsRecord bool
 	Window        WindowPolicy
@@ -110,10 +110,10 @@ const (
 	FairShareBytes = 8 * RequestOverheadBytes
 	// FairSharePenalty is how much longer than others its requests then wait.
 	FairSharePenalty = 500 * time.Millisecond
-	// MaxPushLag is how long most nodes may need for their queued pushes.
-	MaxPushLag = time.Second
+	// TargetPushLag is how long most nodes may need for their queued pushes.
+	TargetPushLag = 400 * time.Millisecond
 	// PreemptedWindowDivisor divides a window that has a backlog while a revocation preempts it.
-	PreemptedWindowDivisor = 16
+	PreemptedWindowDivisor = 64
 
 	// saturatedProcessorDelay is the wait of a goroutine above which a revocation preempts ordinary requests.
 	saturatedProcessorDelay = time.Millisecond

@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -11,14 +12,15 @@ const (
 	processorProbeInterval = 10 * time.Millisecond
 	// timerTolerance exceeds the time by which a timer of an idle process is late.
 	timerTolerance = 2 * time.Millisecond
-	// The moving average covers about smoothingDivisor probes, of at most maxProbeDelay each.
-	smoothingDivisor = 8
-	maxProbeDelay    = 50 * time.Millisecond
+	// recentProbeCount is the number of probes of which the median is taken. A mean would follow single stalls.
+	recentProbeCount = 9
+	// waitsPerRequest is about how often the first request of a revocation waits for processors.
+	waitsPerRequest = 20
 )
 
 // ProcessorState is what a node reports of its processors in each reply to a peer.
 type ProcessorState struct {
-	// Delay is the recent mean wait of a goroutine that is ready to run.
+	// Delay is the recent median wait of a goroutine that is ready to run.
 	Delay time.Duration
 	// IsPreempting means that a revocation waits for the processors.
 	IsPreempting bool
@@ -51,7 +53,8 @@ type ProcessorMeter struct {
 
 // Run measures until ctx ends.
 func (m *ProcessorMeter) Run(ctx context.Context) {
-	for ctx.Err() == nil {
+	var delays [recentProbeCount]time.Duration
+	for index := 0; ctx.Err() == nil; index = (index + 1) % recentProbeCount {
 		startTime := ReadClock()
 		dueTime := startTime + processorProbeInterval + timerTolerance
 		time.Sleep(processorProbeInterval)
@@ -59,7 +62,10 @@ func (m *ProcessorMeter) Run(ctx context.Context) {
 		runtime.Gosched() // A timer's goroutine would pass the run queue.
 		now := ReadClock()
 		m.stallDuration.Add(int64(max(0, now-dueTime)))
-		m.delay.Add((int64(min(now-readyTime, maxProbeDelay)) - m.delay.Load()) / smoothingDivisor)
+		delays[index] = now - readyTime
+		sorted := delays
+		slices.Sort(sorted[:])
+		m.delay.Store(int64(sorted[recentProbeCount/2]))
 		m.updatePreemption(now, now-startTime)
 	}
 }
@@ -81,7 +87,7 @@ func (m *ProcessorMeter) updatePreemption(now, elapsed time.Duration) {
 func (m *ProcessorMeter) RecordPreemptiveRequest() {
 	state := m.GetState()
 	if (state.IsPreempting || state.Delay > saturatedProcessorDelay) && !m.isBudgetExhausted.Load() {
-		m.preemptionEnd.Store(int64(ReadClock() + preemptionDuration))
+		m.preemptionEnd.Store(int64(ReadClock() + preemptionDuration + waitsPerRequest*state.Delay))
 	}
 }
 

@@ -42,7 +42,7 @@ func TestPreemptionNeedsSaturatedProcessorsAndEnds(t *testing.T) {
 
 func TestContinuousRevocationsPreemptForHalfOfTheTime(t *testing.T) {
 	const duration = 100 * time.Second
-	if actual := measurePreemption(t, time.Second, duration); actual < duration/2 || actual > duration/2+preemptionBudget {
+	if actual := measurePreemption(t, 2*saturatedProcessorDelay, duration); actual < duration/2 || actual > duration/2+preemptionBudget {
 		t.Errorf("preemption lasted %v of %v, expected half plus at most %v", actual, duration, preemptionBudget)
 	}
 }

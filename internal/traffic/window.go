@@ -135,11 +135,6 @@ func (w *Window) finishInterval(now time.Duration) {
 	w.interval.sampleCount = 0
 }
 
-// HalveSize reacts to congestion that the samples do not show.
-func (w *Window) HalveSize(now time.Duration) {
-	w.reduceSize(min(w.size, w.interval.maxInFlight)/2, now)
-}
-
 func (w *Window) reduceSize(size int64, now time.Duration) {
 	// Larger windows give up a larger part, so those that share a bottleneck converge.
 	w.size = w.policy.MinSize + max(0, min(size, w.size)-w.policy.MinSize)*15/16

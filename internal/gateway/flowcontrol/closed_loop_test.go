@@ -217,3 +217,10 @@ func TestEachControlLoopIsNeeded(t *testing.T) {
 		})
 	}
 }
+
+func TestPreemptionIsNeeded(t *testing.T) {
+	config := modelConfig{linkCapacity: 1_000_000, processorCapacity: 2000, peerRoundTrip: time.Millisecond, lacksPreemption: true}
+	if runOverload(t, config).slowdown <= 2 {
+		t.Error("expected revocations to be over twice as slow without preemption")
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"hash/maphash"
+	"math"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +17,8 @@ const (
 	groupBucketCount = 1 << 14
 	// controlInterval is the resolution of the push lag and of the deadlines of waiting requests.
 	controlInterval = 100 * time.Millisecond
+	// permitsPerInterval is the number of batches in which a limited gateway starts the records of an interval.
+	permitsPerInterval = 5
 )
 
 // Config configures a Controller.
@@ -35,11 +39,15 @@ type Config struct {
 // Controller admits the requests of one gateway. It is safe for concurrent use.
 type Controller struct {
 	config  Config
-	pushLag pushLagMeter
 	seed    maphash.Seed
 	node    Usage
 	groups  [groupBucketCount]atomic.Int64
 	windows map[shard.ID]*[traffic.WindowedKindCount]window
+	// recordWindows are those of the kinds that append records.
+	recordWindows []*window
+	// pushLag and recordRate belong to Run.
+	pushLag    pushLagMeter
+	recordRate recordRate
 }
 
 // Usage is the cost of the admitted requests of one session. The zero value is ready for use.
@@ -73,21 +81,70 @@ func NewController(config Config) *Controller {
 			w := &c.windows[id][kind]
 			w.policy, w.limit = kind.GetPolicy(), traffic.NewWindow(kind)
 			w.checkPreemption = func() bool { return config.IsPreempted != nil && config.IsPreempted(id) }
+			if w.policy.AppendsRecord {
+				c.recordWindows = append(c.recordWindows, w)
+			}
 		}
 	}
 	return c
 }
 
-// Run pauses, resumes and expires waiting requests until ctx ends.
+// Run limits the rate of new records and expires waiting requests until ctx ends.
 func (c *Controller) Run(ctx context.Context) {
-	for shard.SleepContext(ctx, controlInterval) {
-		now, isBehind := traffic.ReadClock(), c.pushLag.measureClusterLag() > traffic.MaxPushLag
-		for _, windows := range c.windows {
-			for kind := range windows {
-				windows[kind].setPushesLag(isBehind, now)
-				for _, ticket := range windows[kind].takeExpiredTickets(now) {
-					ticket.handler.ExpireRequest()
-				}
+	for ctx.Err() == nil {
+		if limit := c.recordRate.limit; limit == 0 {
+			shard.SleepContext(ctx, controlInterval)
+		} else {
+			for range permitsPerInterval {
+				c.grantPermits(limit * controlInterval.Seconds() / permitsPerInterval)
+				shard.SleepContext(ctx, controlInterval/permitsPerInterval)
+			}
+		}
+		c.adjustRecordRate()
+		c.expireRequests()
+	}
+}
+
+func (c *Controller) adjustRecordRate() {
+	var startCount int64
+	for _, w := range c.recordWindows {
+		startCount += w.takeStartCount()
+	}
+	wasLimited := c.recordRate.limit > 0
+	c.recordRate.adjustLimit(c.pushLag.measureClusterLag(), startCount)
+	if isLimited := c.recordRate.limit > 0; isLimited != wasLimited {
+		for _, w := range c.recordWindows {
+			w.requirePermits(isLimited)
+		}
+	}
+}
+
+// grantPermits divides a mean of permitCount among the windows, in proportion to their demands.
+func (c *Controller) grantPermits(permitCount float64) {
+	demands, totalDemand := make([]float64, len(c.recordWindows)), 0.0
+	for index, w := range c.recordWindows {
+		demands[index] = w.computeDemand()
+		totalDemand += demands[index]
+	}
+	if totalDemand == 0 {
+		return
+	}
+	remainder := rand.Float64()
+	for index, demand := range demands {
+		var grantedCount float64
+		grantedCount, remainder = math.Modf(remainder + permitCount*demand/totalDemand)
+		if grantedCount > 0 {
+			c.recordWindows[index].grantPermits(int(grantedCount))
+		}
+	}
+}
+
+func (c *Controller) expireRequests() {
+	now := traffic.ReadClock()
+	for _, windows := range c.windows {
+		for kind := range windows {
+			for _, ticket := range windows[kind].takeExpiredTickets(now) {
+				ticket.handler.ExpireRequest()
 			}
 		}
 	}

@@ -21,9 +21,14 @@ type window struct {
 	limit    traffic.Window
 	inFlight int64
 	// queues[1] holds the requests of sessions and groups above their fair share.
-	queues                  [2][]*Ticket
-	dequeueCount            uint
-	isDispatching, isPaused bool
+	queues        [2][]*Ticket
+	dequeueCount  uint
+	isDispatching bool
+	// While needsPermit is set, each start takes one of permitCount.
+	needsPermit bool
+	permitCount int
+	// startCount is reset by takeStartCount.
+	startCount int64
 	// isPreempted is the result of checkPreemption at checkTime.
 	isPreempted bool
 	checkTime   time.Duration
@@ -34,7 +39,7 @@ func (w *window) enterOrEnqueue(t *Ticket) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch {
-	case w.hasSpace() && !w.isDispatching && !w.isPaused:
+	case w.hasSpace() && !w.isDispatching && !w.needsPermit:
 		w.startTicket(t, t.arrivalTime)
 		return true
 	case t.exceedsFairShare():
@@ -59,6 +64,7 @@ func (w *window) startTicket(t *Ticket, now time.Duration) {
 	const maxShareDivisor = 4
 	t.windowCost = min(t.cost, w.limit.GetSize()/maxShareDivisor)
 	w.inFlight += t.windowCost
+	w.startCount, w.permitCount = w.startCount+1, max(w.permitCount-1, 0)
 	t.startTime, t.inFlight = now, w.inFlight
 }
 
@@ -76,14 +82,35 @@ func (w *window) finishTicket(t *Ticket, isServed bool) {
 	w.startDispatcher()
 }
 
-func (w *window) setPushesLag(doPushesLag bool, now time.Duration) {
+// takeStartCount returns the number of starts since the previous call.
+func (w *window) takeStartCount() (count int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	isPaused := doPushesLag && w.policy.AppendsRecord
-	if isPaused && !w.isPaused {
-		w.limit.HalveSize(now)
+	count, w.startCount = w.startCount, 0
+	return count
+}
+
+func (w *window) requirePermits(needsPermit bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.needsPermit, w.permitCount = needsPermit, 0
+	w.startDispatcher()
+}
+
+// computeDemand returns the rate of permits at which no waiting request would expire, or 0 if a permit would start none.
+func (w *window) computeDemand() float64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.hasSpace() {
+		return 0
 	}
-	w.isPaused = isPaused
+	return float64(len(w.queues[0])+len(w.queues[1])) / w.policy.Timeout.Seconds()
+}
+
+func (w *window) grantPermits(count int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.permitCount = count
 	w.startDispatcher()
 }
 
@@ -95,7 +122,7 @@ func (w *window) startDispatcher() {
 }
 
 func (w *window) canDispatch() bool {
-	return !w.isPaused && w.hasSpace() && w.hasBacklog()
+	return (!w.needsPermit || w.permitCount > 0) && w.hasSpace() && w.hasBacklog()
 }
 
 func (w *window) dispatchTickets() {
