@@ -183,6 +183,8 @@ func TestEachCheckCanFail(t *testing.T) {
 		}},
 		{"P4", "state digests", func(h *H) { h.Devices = append(h.Devices, &history.Device{Index: 3, Drained: true, StateDigest: 1}) }},
 		{"P5", "forked", func(h *H) { appendObservation(h, 1).Authenticator++ }},
+		{"P5", "forked", func(h *H) { appendAbridgedCommit(h).Authenticator++ }},
+		{"P1", "saw a COMMIT at sequence 4", func(h *H) { appendAbridgedCommit(h).Epoch++ }},
 		{"P5", "but applied", func(h *H) { h.Attempts[addAttempt].Code = korvelv1.Error_UNAVAILABLE }},
 		{"P5", "without a quorum", func(h *H) {
 			h.Faults = []*history.Fault{{Interval: &history.Interval{Start: 240, End: 260}, GroupsWithoutQuorum: []uint64{testGroup}}}
@@ -240,6 +242,7 @@ func TestPermittedOutcomesAreNoViolation(t *testing.T) {
 		"exposed before the seal": func(h *history.History, _ *history.Revocation) {
 			h.Attempts[controlAttempt].Start, h.Pushes = 220, nil
 		},
+		"abridged commit": func(h *history.History, _ *history.Revocation) { appendAbridgedCommit(h) },
 		"late sibling": func(_ *history.History, r *history.Revocation) {
 			r.SiblingUptimes[0].Start, r.Done = 65*second, 70*second
 		},
@@ -257,4 +260,10 @@ func TestPermittedOutcomesAreNoViolation(t *testing.T) {
 
 func appendRun(stream *history.Stream, sequence uint64) {
 	stream.Runs = append(stream.Runs, &history.Span{First: sequence, Last: sequence, Count: 1})
+}
+
+func appendAbridgedCommit(h *history.History) *history.Observation {
+	observation := h.Observations[1].CloneVT()
+	observation.Digest, h.Observations = 0, append(h.Observations, observation)
+	return observation
 }
