@@ -33,13 +33,15 @@ func attachAbridgement(commit *mls.Message, record *korvelv1.Record) *mls.Messag
 	})
 }
 
-// dequeueRecord makes g fetch the record again.
+// dequeueRecord makes g fetch the record again. It drops the later ones too, because the fetch waits for space.
 func (g *group) dequeueRecord(record *korvelv1.Record) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if index := slices.Index(g.queue, record); index >= 0 {
-		g.queue = slices.Concat(g.queue[:index], g.queue[index+1:])
-		g.addQueuedBytes(-computeQueuedBytes(record))
+		for _, dropped := range g.queue[index:] {
+			g.addQueuedBytes(-computeQueuedBytes(dropped))
+		}
+		g.queue = slices.Clone(g.queue[:index])
 	}
 	g.view.fetchTarget = max(g.view.fetchTarget, record.Sequence)
 }

@@ -47,3 +47,42 @@ func TestAbridgedCommitIsAppliedOrFetchedAgain(t *testing.T) {
 		}
 	}
 }
+
+// The records behind such commits must not keep the queue space that the fetches wait for.
+func TestFullQueuesDrainBehindUnusableAbridgedCommits(t *testing.T) {
+	const groupCount, messagesPerGroup = 5, 12
+	h := newHarness(t)
+	p := h.startProxy()
+	receiver, committer := h.enrolUser(p.configureDevice, withStore(nil)), h.enrolUser()
+	members := []*fixture.Device{receiver}
+	for range 8 {
+		members = append(members, h.enrolUser())
+	}
+	groups := make([]deviceengine.GroupID, groupCount)
+	for index := range groups {
+		groups[index] = h.createGroup(committer, members...)
+	}
+	for _, member := range members[1:] {
+		h.requireNoError(member.Close())
+	}
+	p.setRecordEditor(func(record *korvelv1.Record) {
+		if record.Abridgement != nil {
+			record.Abridgement.LeafCiphertexts = nil
+		}
+	})
+	const inboxFillCount = 8 // Messages for each group. Together they exceed the capacity of the inbox.
+	h.sendFlood(committer, groups, inboxFillCount)
+	h.requireNoError(receiver.Sync(h.ctx))
+	for _, group := range groups {
+		h.requireSuccess(committer.UpdateLeaf(h.ctx, group))
+	}
+	for index, lastSequence := range h.sendFlood(committer, groups, messagesPerGroup) {
+		h.waitUntil("the last message was pushed", func() bool {
+			_, head := receiver.GetBacklogSequences(groups[index])
+			return head == lastSequence
+		})
+	}
+	for range groupCount * (inboxFillCount + messagesPerGroup) {
+		h.receiveEvent(receiver, deviceengine.EventMessage)
+	}
+}
