@@ -32,3 +32,12 @@ The first fix assumed that the authentication's handler runs before any later re
 run of the test read the device's clock and deleted the epoch. A call now waits for the first sample.
 
 Idempotency keys, added meanwhile, had the same fault.
+
+## Packages of 169307f
+
+Nodes are upgraded first. They ask a device of 169307f for a new last-resort package, which again lasts 83 days. Renewal by age then
+kept that package for 53 days after the device's own upgrade, so a user could still become uninvitable in a month. The service now
+reports a short lifetime in a field of its own, which only an upgraded device reads.
+
+A user who never connects an upgraded device stays limited to the 83 days. The lifetime is signed with a key that only that user's
+devices hold, and RFC 9420 requires the inviter to check it.

@@ -17,6 +17,9 @@ const (
 	// lastResortRenewalMargin before its expiry. A user who goes offline thus has most of its lifetime left.
 	maxLastResortAge        = 60 * 24 * time.Hour
 	lastResortRenewalMargin = 30 * 24 * time.Hour
+	// A package with less than minLastResortLifetime is not reported as missing, because its uploader would
+	// replace it without end.
+	minLastResortLifetime = 300 * 24 * time.Hour
 	// replacedLastResortLifetime is how long a commit may use a last-resort package after its
 	// replacement. Devices keep its secrets for longer.
 	replacedLastResortLifetime = 30 * 24 * time.Hour
@@ -87,6 +90,11 @@ func hasCurrentLastResort(account *accountpb.Account, unixMs int64) bool {
 	return account.GetLastResortExpiryUnixMs() > unixMs+lastResortRenewalMargin.Milliseconds() &&
 		account.LastResortUploadUnixMs > unixMs-maxLastResortAge.Milliseconds() &&
 		account.LastResortCredentialEpoch >= account.CredentialEpoch
+}
+
+func isLastResortShortLived(account *accountpb.Account) bool {
+	return len(account.GetLastResortRef()) > 0 &&
+		account.LastResortExpiryUnixMs-account.LastResortUploadUnixMs < minLastResortLifetime.Milliseconds()
 }
 
 // claimKeyPackage runs on the claimed user's account. The caller belongs to any account.

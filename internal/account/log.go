@@ -97,6 +97,7 @@ func BuildHead(account *accountpb.Account, unixMs int64) *korvelv1.AccountUpdate
 		Revocations:            account.GetRevocations(),
 		KeyPackageCount:        uint32(account.GetPoolEnd() - account.GetPoolStart()),
 		HasLastResort:          hasCurrentLastResort(account, unixMs),
+		IsLastResortShortLived: isLastResortShortLived(account),
 	}
 }
 

@@ -247,7 +247,8 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	if needsInnerWork {
 		d.scheduleTask(&a.innerTask, a.maintainInnerGroup)
 	}
-	if d.isPoolLow(update.KeyPackageCount, update.HasLastResort) && queryScheduler(&d.refresher, (*refresh.Scheduler).IsResponsible) {
+	hasLastResort := update.HasLastResort && !update.IsLastResortShortLived
+	if d.isPoolLow(update.KeyPackageCount, hasLastResort) && queryScheduler(&d.refresher, (*refresh.Scheduler).IsResponsible) {
 		d.scheduleTask(&a.keyPackageTask, d.replenishKeyPackages)
 	}
 	return isComplete, err

@@ -138,7 +138,8 @@ func (d *Device) replenishKeyPackages(ctx context.Context) error {
 func (d *Device) countKeyPackages(ctx context.Context) (availableCount uint32, hasLastResort bool, err error) {
 	request := &korvelv1.Request{Body: &korvelv1.Request_CountKeyPackages{CountKeyPackages: &korvelv1.CountKeyPackagesRequest{}}}
 	response, err := d.account.call(ctx, request)
-	return response.GetKeyPackageCount().GetAvailableCount(), response.GetKeyPackageCount().GetHasLastResort(), err
+	pool := response.GetKeyPackageCount()
+	return pool.GetAvailableCount(), pool.GetHasLastResort() && !pool.GetIsLastResortShortLived(), err
 }
 
 func (d *Device) fillPool(ctx context.Context) error {

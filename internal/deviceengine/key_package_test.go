@@ -1,11 +1,16 @@
 package deviceengine_test
 
 import (
+	"errors"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -25,4 +30,23 @@ func TestAddWaitsForAConnectedUsersUpload(t *testing.T) {
 	})
 	h.createGroup(inviter, phone)
 	h.requireNoError(uploads.Wait())
+}
+
+func TestConnectingDeviceReplacesAShortLivedLastResortPackage(t *testing.T) {
+	h := newHarness(t)
+	owner := h.enrolUser(func(config *deviceengine.Config) { config.Hooks.DisableRefresh = true })
+	h.requireNoError(errors.Join(owner.UploadShortLivedLastResort(h.ctx), owner.Close()))
+
+	var isReplaced atomic.Bool
+	client := h.Dial(transport.Config{Observe: func(attempt transport.Attempt) {
+		for _, encoded := range attempt.Request.GetUploadKeyPackages().GetKeyPackages() {
+			if uploaded, err := mls.ParseKeyPackage(encoded); err == nil && uploaded.IsLastResort() {
+				isReplaced.Store(uploaded.Leaf.Lifetime.Contains(time.Now().AddDate(0, 0, 300)))
+			}
+		}
+	}})
+	h.startDevice(openDevice, owner.User(), withStore(owner.Config.Store), func(config *deviceengine.Config) {
+		config.Client = client
+	})
+	h.waitUntil("the last-resort KeyPackage lasts 300 days", isReplaced.Load)
 }

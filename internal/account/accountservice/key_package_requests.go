@@ -133,7 +133,10 @@ func (c deviceCall) uploadKeyPackages(request *korvelv1.UploadKeyPackagesRequest
 func (c deviceCall) countKeyPackages() (*korvelv1.Response, error) {
 	return readAuthorized(c, func(_ shard.Reader, state *accountpb.Account) (*korvelv1.Response, error) {
 		head := account.BuildHead(state, time.Now().UnixMilli())
-		count := &korvelv1.CountKeyPackagesResponse{AvailableCount: head.KeyPackageCount, HasLastResort: head.HasLastResort}
+		count := &korvelv1.CountKeyPackagesResponse{
+			AvailableCount: head.KeyPackageCount, HasLastResort: head.HasLastResort,
+			IsLastResortShortLived: head.IsLastResortShortLived,
+		}
 		return &korvelv1.Response{Body: &korvelv1.Response_KeyPackageCount{KeyPackageCount: count}}, nil
 	})
 }

@@ -924,6 +924,8 @@ type AccountUpdate struct {
 	// False also when the last-resort KeyPackage is 60 days old, expires within 30 days or lacks the
 	// newest credential.
 	HasLastResort bool `protobuf:"varint,14,opt,name=has_last_resort,json=hasLastResort,proto3" json:"has_last_resort,omitempty"`
+	// The last-resort KeyPackage had less than 300 days left at its upload.
+	IsLastResortShortLived bool `protobuf:"varint,15,opt,name=is_last_resort_short_lived,json=isLastResortShortLived,proto3" json:"is_last_resort_short_lived,omitempty"`
 	// In a push: sealed groups in which a member is waiting. Refresh these first.
 	UrgentGroupIds [][]byte `protobuf:"bytes,20,rep,name=urgent_group_ids,json=urgentGroupIds,proto3" json:"urgent_group_ids,omitempty"`
 	// Nonzero while many users of the organization refresh. Their commits would conflict in groups with
@@ -1036,6 +1038,13 @@ func (x *AccountUpdate) GetKeyPackageCount() uint32 {
 func (x *AccountUpdate) GetHasLastResort() bool {
 	if x != nil {
 		return x.HasLastResort
+	}
+	return false
+}
+
+func (x *AccountUpdate) GetIsLastResortShortLived() bool {
+	if x != nil {
+		return x.IsLastResortShortLived
 	}
 	return false
 }
@@ -2149,8 +2158,10 @@ type CountKeyPackagesResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	AvailableCount uint32                 `protobuf:"varint,1,opt,name=available_count,json=availableCount,proto3" json:"available_count,omitempty"`
 	HasLastResort  bool                   `protobuf:"varint,2,opt,name=has_last_resort,json=hasLastResort,proto3" json:"has_last_resort,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in AccountUpdate.
+	IsLastResortShortLived bool `protobuf:"varint,3,opt,name=is_last_resort_short_lived,json=isLastResortShortLived,proto3" json:"is_last_resort_short_lived,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CountKeyPackagesResponse) Reset() {
@@ -2193,6 +2204,13 @@ func (x *CountKeyPackagesResponse) GetAvailableCount() uint32 {
 func (x *CountKeyPackagesResponse) GetHasLastResort() bool {
 	if x != nil {
 		return x.HasLastResort
+	}
+	return false
+}
+
+func (x *CountKeyPackagesResponse) GetIsLastResortShortLived() bool {
+	if x != nil {
+		return x.IsLastResortShortLived
 	}
 	return false
 }
@@ -2297,7 +2315,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x0fdelegated_count\x18\f \x01(\rR\x0edelegatedCount\x121\n" +
 	"\x14reopened_incarnation\x18\x14 \x01(\x04R\x13reopenedIncarnation\x12;\n" +
 	"\x17membership_change_count\x18\x15 \x01(\rH\x00R\x15membershipChangeCount\x88\x01\x01B\x1a\n" +
-	"\x18_membership_change_count\"\xe4\x04\n" +
+	"\x18_membership_change_count\"\xa0\x05\n" +
 	"\rAccountUpdate\x12#\n" +
 	"\rhead_sequence\x18\x01 \x01(\x04R\fheadSequence\x122\n" +
 	"\arecords\x18\x02 \x03(\v2\x18.korvel.v1.AccountRecordR\arecords\x128\n" +
@@ -2310,7 +2328,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"sessionIds\x12\x19\n" +
 	"\bhas_more\x18\f \x01(\bR\ahasMore\x12*\n" +
 	"\x11key_package_count\x18\r \x01(\rR\x0fkeyPackageCount\x12&\n" +
-	"\x0fhas_last_resort\x18\x0e \x01(\bR\rhasLastResort\x12(\n" +
+	"\x0fhas_last_resort\x18\x0e \x01(\bR\rhasLastResort\x12:\n" +
+	"\x1ais_last_resort_short_lived\x18\x0f \x01(\bR\x16isLastResortShortLived\x12(\n" +
 	"\x10urgent_group_ids\x18\x14 \x03(\fR\x0eurgentGroupIds\x124\n" +
 	"\x16contended_member_count\x18\x16 \x01(\rR\x14contendedMemberCount\"u\n" +
 	"\x12SyncAccountRequest\x12%\n" +
@@ -2393,10 +2412,11 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\vlast_resort\x18\x02 \x01(\bR\n" +
 	"lastResort\x12\x12\n" +
 	"\x04user\x18\x03 \x01(\tR\x04user\"\x19\n" +
-	"\x17CountKeyPackagesRequest\"k\n" +
+	"\x17CountKeyPackagesRequest\"\xa7\x01\n" +
 	"\x18CountKeyPackagesResponse\x12'\n" +
 	"\x0favailable_count\x18\x01 \x01(\rR\x0eavailableCount\x12&\n" +
-	"\x0fhas_last_resort\x18\x02 \x01(\bR\rhasLastResortB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
+	"\x0fhas_last_resort\x18\x02 \x01(\bR\rhasLastResort\x12:\n" +
+	"\x1ais_last_resort_short_lived\x18\x03 \x01(\bR\x16isLastResortShortLivedB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
 
 var (
 	file_proto_korvel_v1_account_proto_rawDescOnce sync.Once

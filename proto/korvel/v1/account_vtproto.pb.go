@@ -217,6 +217,7 @@ func (m *AccountUpdate) CloneVT() *AccountUpdate {
 	r.HasMore = m.HasMore
 	r.KeyPackageCount = m.KeyPackageCount
 	r.HasLastResort = m.HasLastResort
+	r.IsLastResortShortLived = m.IsLastResortShortLived
 	r.ContendedMemberCount = m.ContendedMemberCount
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*AccountRecord, len(rhs))
@@ -717,6 +718,7 @@ func (m *CountKeyPackagesResponse) CloneVT() *CountKeyPackagesResponse {
 	r := new(CountKeyPackagesResponse)
 	r.AvailableCount = m.AvailableCount
 	r.HasLastResort = m.HasLastResort
+	r.IsLastResortShortLived = m.IsLastResortShortLived
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1262,6 +1264,16 @@ func (m *AccountUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if m.IsLastResortShortLived {
+		i--
+		if m.IsLastResortShortLived {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.HasLastResort {
 		i--
@@ -2388,6 +2400,16 @@ func (m *CountKeyPackagesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLastResortShortLived {
+		i--
+		if m.IsLastResortShortLived {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.HasLastResort {
 		i--
 		if m.HasLastResort {
@@ -2662,6 +2684,9 @@ func (m *AccountUpdate) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyPackageCount))
 	}
 	if m.HasLastResort {
+		n += 2
+	}
+	if m.IsLastResortShortLived {
 		n += 2
 	}
 	if len(m.UrgentGroupIds) > 0 {
@@ -3059,6 +3084,9 @@ func (m *CountKeyPackagesResponse) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AvailableCount))
 	}
 	if m.HasLastResort {
+		n += 2
+	}
+	if m.IsLastResortShortLived {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4724,6 +4752,26 @@ func (m *AccountUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLastResort = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLastResortShortLived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLastResortShortLived = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UrgentGroupIds", wireType)
@@ -7267,6 +7315,26 @@ func (m *CountKeyPackagesResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLastResort = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLastResortShortLived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLastResortShortLived = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
