@@ -6,9 +6,10 @@ import (
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/wirefield"
 	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// planAbridgement returns Commit.abridgement_plan for the commit that summary describes, which starts the epoch
+// planAbridgement returns Epoch.abridgement_plan for the commit that summary describes, which starts the epoch
 // public. It does not verify signature: after an invalid one the receivers fetch the complete commit.
 func planAbridgement(public *mls.PublicGroup, summary *mls.CommitSummary, signature []byte) ([]byte, error) {
 	if len(signature) == 0 || summary.External || !summary.HasPath {
@@ -20,12 +21,21 @@ func planAbridgement(public *mls.PublicGroup, summary *mls.CommitSummary, signat
 	for _, node := range summary.ListPathRecipients() {
 		plan.RecipientNodes = append(plan.RecipientNodes, uint32(node))
 		if index, isLeaf := node.GetLeaf(); isLeaf {
-			leaf, err := public.Tree().Leaf(index)
+			credential, err := public.Tree().GetCredential(index)
 			if err != nil {
 				return nil, err
 			}
-			plan.LeafUsers = append(plan.LeafUsers, servicepb.HashUser(parseCredential(leaf.Credential).User))
+			plan.LeafUsers = append(plan.LeafUsers, servicepb.HashUser(parseCredential(credential).User))
 		}
 	}
 	return wirefield.EncodeMessage(plan), nil
+}
+
+func (v *View) getAbridgementPlan(id ID, record *korvelv1.Record) []byte {
+	// A smaller commit has too few ciphertexts to be worth a read.
+	const minBodyBytes = 1 << 10
+	if record.Kind != korvelv1.Record_COMMIT || len(record.Body) < minBodyBytes {
+		return nil
+	}
+	return v.getEpochRow(id, record.Epoch+1).GetAbridgementPlan()
 }

@@ -181,7 +181,7 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 		return nil, err
 	}
 	record.Body, admission.Command.LeafReferences = extractLeaves(record.Body, summary.Added, admission.Command.Tree)
-	if admission.Command.AbridgementPlan, err = planAbridgement(public, summary, h.request.AbridgedSignature); err != nil {
+	if admission.Command.Next.AbridgementPlan, err = planAbridgement(public, summary, h.request.AbridgedSignature); err != nil {
 		return nil, err
 	}
 	admission.Proposers = proposers

@@ -42,7 +42,7 @@ func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
 	}
 	t.result.Sequence = t.appendHandshake(group, record, commit.LeafReferences)
 	record.Body = t.insertLeaves(record.Body, commit.LeafReferences, commit.Tree)
-	t.result.AbridgementPlan = commit.AbridgementPlan
+	t.result.AbridgementPlan = commit.Next.AbridgementPlan
 	t.startEpoch(group, nextEpoch, commit)
 	t.logCommit(group, commit)
 	t.changeMembers(group, commit)

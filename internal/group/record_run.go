@@ -31,6 +31,7 @@ func (v *View) ReadRecordRuns(request *servicepb.ReadRecordsRequest) (*servicepb
 				break
 			}
 			run.Records = append(run.Records, wirefield.EncodeMessage(record))
+			run.AbridgementPlans = append(run.AbridgementPlans, v.getAbridgementPlan(id, record))
 		}
 		response.Runs = append(response.Runs, run)
 	}

@@ -728,10 +728,12 @@ func (x *ReadRecordsResponse) GetRuns() []*RecordRun {
 // RecordRun holds encoded korvel.v1.Records that directly follow a cursor. It is empty if the first
 // has expired or exceeds MaxPushedRecordBytes.
 type RecordRun struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       [][]byte               `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records [][]byte               `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// For each of records: empty, or its encoded AbridgementPlan.
+	AbridgementPlans [][]byte `protobuf:"bytes,2,rep,name=abridgement_plans,json=abridgementPlans,proto3" json:"abridgement_plans,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecordRun) Reset() {
@@ -767,6 +769,13 @@ func (*RecordRun) Descriptor() ([]byte, []int) {
 func (x *RecordRun) GetRecords() [][]byte {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *RecordRun) GetAbridgementPlans() [][]byte {
+	if x != nil {
+		return x.AbridgementPlans
 	}
 	return nil
 }
@@ -1035,9 +1044,10 @@ const file_internal_servicepb_stream_proto_rawDesc = "" +
 	"\x12ReadRecordsRequest\x120\n" +
 	"\acursors\x18\x01 \x03(\v2\x16.korvel.v1.GroupCursorR\acursors\"D\n" +
 	"\x13ReadRecordsResponse\x12-\n" +
-	"\x04runs\x18\x01 \x03(\v2\x19.korvel.service.RecordRunR\x04runs\"%\n" +
+	"\x04runs\x18\x01 \x03(\v2\x19.korvel.service.RecordRunR\x04runs\"R\n" +
 	"\tRecordRun\x12\x18\n" +
-	"\arecords\x18\x01 \x03(\fR\arecords\" \n" +
+	"\arecords\x18\x01 \x03(\fR\arecords\x12+\n" +
+	"\x11abridgement_plans\x18\x02 \x03(\fR\x10abridgementPlans\" \n" +
 	"\bUserList\x12\x14\n" +
 	"\x05users\x18\x01 \x03(\tR\x05users\"1\n" +
 	"\x12ListGroupsResponse\x12\x1b\n" +

@@ -330,6 +330,15 @@ func (m *RecordRun) CloneVT() *RecordRun {
 		}
 		r.Records = tmpContainer
 	}
+	if rhs := m.AbridgementPlans; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.AbridgementPlans = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1132,6 +1141,15 @@ func (m *RecordRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AbridgementPlans) > 0 {
+		for iNdEx := len(m.AbridgementPlans) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AbridgementPlans[iNdEx])
+			copy(dAtA[i:], m.AbridgementPlans[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AbridgementPlans[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if len(m.Records) > 0 {
 		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Records[iNdEx])
@@ -1616,6 +1634,12 @@ func (m *RecordRun) SizeVT() (n int) {
 	_ = l
 	if len(m.Records) > 0 {
 		for _, b := range m.Records {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.AbridgementPlans) > 0 {
+		for _, b := range m.AbridgementPlans {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3476,6 +3500,38 @@ func (m *RecordRun) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Records = append(m.Records, make([]byte, postIndex-iNdEx))
 			copy(m.Records[len(m.Records)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbridgementPlans", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbridgementPlans = append(m.AbridgementPlans, make([]byte, postIndex-iNdEx))
+			copy(m.AbridgementPlans[len(m.AbridgementPlans)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -28,14 +28,14 @@ type abridgedCommit struct {
 	removedUsers []string
 }
 
-// abridgeCommit returns nil unless the first record of event can be abridged.
-func abridgeCommit(event *servicepb.StreamEvent) *abridgedCommit {
-	if len(event.AbridgementPlan) == 0 {
+// abridgeCommit returns nil unless encodedPlan is a servicepb.AbridgementPlan of encodedRecord.
+func abridgeCommit(encodedRecord, encodedPlan []byte, removedUsers []string) *abridgedCommit {
+	if len(encodedPlan) == 0 {
 		return nil
 	}
 	var plan servicepb.AbridgementPlan
 	var record korvelv1.Record
-	if plan.UnmarshalVT(event.AbridgementPlan) != nil || record.UnmarshalVT(event.Records[0]) != nil {
+	if plan.UnmarshalVT(encodedPlan) != nil || record.UnmarshalVT(encodedRecord) != nil {
 		return nil
 	}
 	commit, err := mls.ParseMessage(record.Body)
@@ -54,7 +54,7 @@ func abridgeCommit(event *servicepb.StreamEvent) *abridgedCommit {
 	return &abridgedCommit{
 		record:      wirefield.EncodeMessage(&record),
 		abridgement: wirefield.EncodeMessage(&korvelv1.Abridgement{ConfirmedTranscriptHash: plan.ConfirmedTranscriptHash}),
-		leafUsers:   plan.LeafUsers, leafCiphertexts: leafCiphertexts, author: record.User, removedUsers: event.RemovedUsers,
+		leafUsers:   plan.LeafUsers, leafCiphertexts: leafCiphertexts, author: record.User, removedUsers: removedUsers,
 	}
 }
 

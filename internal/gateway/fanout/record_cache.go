@@ -149,7 +149,7 @@ func (c *recordCache) drainReads(id shard.ID) {
 				break
 			}
 			for index, read := range takeElements(&reads, len(response.Runs)) {
-				c.finishRead(read, c.addRun(read, response.Runs[index].Records))
+				c.finishRead(read, c.addRun(read, response.Runs[index]))
 			}
 		}
 		for _, read := range reads {
@@ -170,15 +170,19 @@ func (c *recordCache) takeReads(id shard.ID) []*recordRead {
 	return taken
 }
 
-func (c *recordCache) addRun(read *recordRead, records [][]byte) readResult {
+func (c *recordCache) addRun(read *recordRead, run *servicepb.RecordRun) readResult {
 	c.hub.metrics.recordReads.Inc()
-	if len(records) == 0 {
+	if len(run.Records) == 0 {
 		return readRefused
 	}
 	now := c.hub.config.ReadClock()
-	for index, record := range records {
+	for index, record := range run.Records {
 		if sequence := read.after + 1 + uint64(index); c.findUpdate(read.id, sequence) == nil {
-			c.addUpdate(newRecordUpdate(read.id, sequence, record), now)
+			added := newRecordUpdate(read.id, sequence, record)
+			if index < len(run.AbridgementPlans) { // A user whom the commit removes fetches it again.
+				added.abridged = abridgeCommit(record, run.AbridgementPlans[index], nil)
+			}
+			c.addUpdate(added, now)
 		}
 	}
 	return readFinished

@@ -63,7 +63,7 @@ func (h *Hub) routeRecord(g *group, event *servicepb.StreamEvent, index int, now
 		next = newRecordUpdate(g.id, g.head+1, event.Records[index])
 		next.isMessage, next.refreshedUsers = event.IsMessage, event.RefreshedUsers
 		if index == 0 {
-			next.abridged = abridgeCommit(event)
+			next.abridged = abridgeCommit(event.Records[0], event.AbridgementPlan, event.RemovedUsers)
 		}
 		next.span = startPushSpan(event.Records[index])
 		h.cache.addUpdate(next, now)

@@ -292,6 +292,8 @@ type Epoch struct {
 	CheckpointEpoch uint64 `protobuf:"varint,5,opt,name=checkpoint_epoch,json=checkpointEpoch,proto3" json:"checkpoint_epoch,omitempty"`
 	// The delta bytes that may follow before the next snapshot.
 	DeltaBudget int64 `protobuf:"varint,6,opt,name=delta_budget,json=deltaBudget,proto3" json:"delta_budget,omitempty"`
+	// Empty, or the encoded servicepb.AbridgementPlan of the record at sequence.
+	AbridgementPlan []byte `protobuf:"bytes,14,opt,name=abridgement_plan,json=abridgementPlan,proto3" json:"abridgement_plan,omitempty"`
 	// That of the record at sequence, which can be large.
 	UnixMs        int64 `protobuf:"varint,15,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -368,6 +370,13 @@ func (x *Epoch) GetDeltaBudget() int64 {
 		return x.DeltaBudget
 	}
 	return 0
+}
+
+func (x *Epoch) GetAbridgementPlan() []byte {
+	if x != nil {
+		return x.AbridgementPlan
+	}
+	return nil
 }
 
 func (x *Epoch) GetUnixMs() int64 {
@@ -1153,10 +1162,8 @@ type Commit struct {
 	LeafReferences []byte     `protobuf:"bytes,8,opt,name=leaf_references,json=leafReferences,proto3" json:"leaf_references,omitempty"`
 	// For a creation: the shard's clock before the account recorded the attempt.
 	CreationClock uint32 `protobuf:"varint,9,opt,name=creation_clock,json=creationClock,proto3" json:"creation_clock,omitempty"`
-	// Empty, or an encoded servicepb.AbridgementPlan. It is published with the record, and not stored.
-	AbridgementPlan []byte `protobuf:"bytes,14,opt,name=abridgement_plan,json=abridgementPlan,proto3" json:"abridgement_plan,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -1250,13 +1257,6 @@ func (x *Commit) GetCreationClock() uint32 {
 		return x.CreationClock
 	}
 	return 0
-}
-
-func (x *Commit) GetAbridgementPlan() []byte {
-	if x != nil {
-		return x.AbridgementPlan
-	}
-	return nil
 }
 
 // RequestRemoval stores a removal and appends its proposal, unless the epoch has one already.
@@ -2031,7 +2031,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\aRebuild\x12)\n" +
 	"\x10restore_sequence\x18\x01 \x01(\x04R\x0frestoreSequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
-	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\"\xef\x01\n" +
+	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\"\x9a\x02\n" +
 	"\x05Epoch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fattempt_hash\x18\x02 \x01(\fR\vattemptHash\x12!\n" +
@@ -2039,7 +2039,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
 	"group_info\x18\x04 \x01(\fR\tgroupInfo\x12)\n" +
 	"\x10checkpoint_epoch\x18\x05 \x01(\x04R\x0fcheckpointEpoch\x12!\n" +
-	"\fdelta_budget\x18\x06 \x01(\x03R\vdeltaBudget\x12\x17\n" +
+	"\fdelta_budget\x18\x06 \x01(\x03R\vdeltaBudget\x12)\n" +
+	"\x10abridgement_plan\x18\x0e \x01(\fR\x0fabridgementPlan\x12\x17\n" +
 	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\"\x92\x01\n" +
 	"\x04Span\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x1f\n" +
@@ -2108,7 +2109,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\rwelcome_index\x18\x05 \x01(\rR\fwelcomeIndex\x12\x1e\n" +
 	"\vis_new_leaf\x18\x06 \x01(\bR\tisNewLeaf\x12!\n" +
 	"\fis_delegated\x18\a \x01(\bR\visDelegated\x12/\n" +
-	"\x14is_removed_by_member\x18\b \x01(\bR\x11isRemovedByMember\"\xa9\x03\n" +
+	"\x14is_removed_by_member\x18\b \x01(\bR\x11isRemovedByMember\"\xfe\x02\n" +
 	"\x06Commit\x12)\n" +
 	"\x06record\x18\x01 \x01(\v2\x11.korvel.v1.RecordR\x06record\x12'\n" +
 	"\x04next\x18\x02 \x01(\v2\x13.korvel.group.EpochR\x04next\x12\x12\n" +
@@ -2118,8 +2119,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x13ends_message_window\x18\x06 \x01(\bR\x11endsMessageWindow\x121\n" +
 	"\bremovals\x18\a \x03(\v2\x15.korvel.group.RemovalR\bremovals\x12'\n" +
 	"\x0fleaf_references\x18\b \x01(\fR\x0eleafReferences\x12%\n" +
-	"\x0ecreation_clock\x18\t \x01(\rR\rcreationClock\x12)\n" +
-	"\x10abridgement_plan\x18\x0e \x01(\fR\x0fabridgementPlan\"z\n" +
+	"\x0ecreation_clock\x18\t \x01(\rR\rcreationClock\"z\n" +
 	"\x0eRequestRemoval\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\aremoval\x18\x02 \x01(\v2\x15.korvel.group.RemovalR\aremoval\x12!\n" +

@@ -102,6 +102,11 @@ func (m *Epoch) CloneVT() *Epoch {
 		copy(tmpBytes, rhs)
 		r.GroupInfo = tmpBytes
 	}
+	if rhs := m.AbridgementPlan; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AbridgementPlan = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -451,11 +456,6 @@ func (m *Commit) CloneVT() *Commit {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.LeafReferences = tmpBytes
-	}
-	if rhs := m.AbridgementPlan; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.AbridgementPlan = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1036,6 +1036,13 @@ func (m *Epoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
 		i--
 		dAtA[i] = 0x78
+	}
+	if len(m.AbridgementPlan) > 0 {
+		i -= len(m.AbridgementPlan)
+		copy(dAtA[i:], m.AbridgementPlan)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AbridgementPlan)))
+		i--
+		dAtA[i] = 0x72
 	}
 	if m.DeltaBudget != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeltaBudget))
@@ -1796,13 +1803,6 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.AbridgementPlan) > 0 {
-		i -= len(m.AbridgementPlan)
-		copy(dAtA[i:], m.AbridgementPlan)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AbridgementPlan)))
-		i--
-		dAtA[i] = 0x72
 	}
 	if m.CreationClock != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationClock))
@@ -2755,6 +2755,10 @@ func (m *Epoch) SizeVT() (n int) {
 	if m.DeltaBudget != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeltaBudget))
 	}
+	l = len(m.AbridgementPlan)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.UnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
 	}
@@ -3100,10 +3104,6 @@ func (m *Commit) SizeVT() (n int) {
 	}
 	if m.CreationClock != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreationClock))
-	}
-	l = len(m.AbridgementPlan)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4180,6 +4180,40 @@ func (m *Epoch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbridgementPlan", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbridgementPlan = append(m.AbridgementPlan[:0], dAtA[iNdEx:postIndex]...)
+			if m.AbridgementPlan == nil {
+				m.AbridgementPlan = []byte{}
+			}
+			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
@@ -6227,40 +6261,6 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 14:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AbridgementPlan", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.AbridgementPlan = append(m.AbridgementPlan[:0], dAtA[iNdEx:postIndex]...)
-			if m.AbridgementPlan == nil {
-				m.AbridgementPlan = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
