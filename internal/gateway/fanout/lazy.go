@@ -23,7 +23,7 @@ const (
 	maxHeldCount = 16
 	// In each maintenanceInterval, due commits add at most minReleaseBytes and this part of the bytes of the
 	// other pushes. The node's link does not show a shortage of CPU, or a bottleneck nearer to the devices.
-	minReleaseBytes, releaseShareDivisor = 200 << 10, 16
+	minReleaseBytes, releaseShareDivisor = 800 << 10, 4
 	// promptDeliveryRate is how many deliveries of deferrable commits a second are too few to hold.
 	promptDeliveryRate = 500
 	// A user in minPromptGroupCount groups gets every commit at once. The held ones would otherwise take
