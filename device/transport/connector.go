@@ -13,7 +13,8 @@ import (
 const (
 	defaultRebalancePeriod = 2 * time.Minute
 	// The other nodes are short of capacity until a client returns, so its period starts at minReturnPeriod.
-	// It grows by an eighth with each attempt, and fourfold if the node had to refuse a completed handshake.
+	// It grows by an eighth with each attempt, and fourfold if the node refuses a completed handshake again.
+	// The first refusal resets it, because a node that has just returned needs a moment to reach its peers.
 	minReturnPeriod = 3 * time.Second
 	// A client stays on another node for at least this fraction of the period.
 	minRebalanceDivisor = 8
@@ -33,6 +34,7 @@ type connector struct {
 	minUnavailableUptime        time.Duration
 	failureCount, isolatedCount int
 	returnPeriod                time.Duration
+	wasReturnRefused            bool
 }
 
 func newConnector(client *Client) *connector {
@@ -145,7 +147,7 @@ func (c *connector) replaceSilentNode(conn *connection) *connection {
 // scheduleRebalance returns nil if conn is to the preferred node.
 func (c *connector) scheduleRebalance(conn *connection) <-chan time.Time {
 	if conn.address == c.nodes.preferredAddress {
-		c.returnPeriod = minReturnPeriod
+		c.returnPeriod, c.wasReturnRefused = minReturnPeriod, false
 		return nil
 	}
 	period := c.client.config.RebalancePeriod
@@ -170,7 +172,9 @@ func (c *connector) returnToPreferredNode(conn *connection) *connection {
 	keepSuccessor := context.AfterFunc(ctx, func() { successor.cancel(errConnectionUnused) })
 	if !c.openConnection(successor, c.nodes.selectPreferredNode()) {
 		if errors.Is(context.Cause(successor.ctx), errNodeIsolated) {
-			c.returnPeriod *= 4
+			if c.returnPeriod *= 4; !c.wasReturnRefused {
+				c.returnPeriod, c.wasReturnRefused = minReturnPeriod, true
+			}
 		}
 		return nil
 	}
