@@ -229,6 +229,7 @@ func (n *Node) refreshTopology() error {
 			n.meter = utilizationMeter{} // It is idle without its work, and would attract that of other nodes.
 		}
 		report.IsDiskFull, report.Utilization = statistics.IsDiskFull, n.meter.measureUtilization(statistics.CongestedDuration)
+		report.HadFullLink = n.linkMeter.checkFullLink(n.GetLink().GetStatistics().TotalWaitDuration, time.Now())
 	}
 	var update topologyUpdate
 	if err := n.callPlacement(n.ctx, placementReport, report, &update); err != nil {

@@ -50,6 +50,7 @@ func (p *planner) addOffsets() {
 type measuredLoad struct {
 	utilizations map[shard.NodeID]float64
 	commandRates map[shard.ID]float64
+	hadFullLink  map[shard.NodeID]bool
 }
 
 // loadedNode predicts a node's utilization as proportional to its work: the command
@@ -59,7 +60,7 @@ type loadedNode struct {
 	*plannedNode
 	shards                  []shard.ID // settled group shards
 	utilization, work, cost float64
-	isSettled               bool
+	isSettled, hadFullLink  bool
 	outgoingCount           int
 }
 
@@ -82,9 +83,13 @@ type loadBalancer struct {
 // a slow machine, hot shards or many clients. Account shards stay, because a change of
 // their leader interrupts leases. See journal/scale-out.md.
 func balanceLoad(topology *Topology, observed observations, load measuredLoad) {
+	if resetLeaderOffsets(topology, load) {
+		return
+	}
 	b := &loadBalancer{planner: newPlanner(topology, observed.getLiveness), commandRates: load.commandRates, loadedNodes: map[shard.NodeID]*loadedNode{}}
 	for id, node := range b.nodes {
 		b.loadedNodes[id] = &loadedNode{plannedNode: node, utilization: load.utilizations[id], isSettled: node.isEligible() && load.utilizations[id] > 0}
+		b.loadedNodes[id].hadFullLink = load.hadFullLink[id]
 	}
 	for _, id := range topology.Layout.ListShards(shard.KindGroup) {
 		b.addShard(id, rafthost.ListNodes(observed.memberships[id].Voters))
@@ -100,6 +105,21 @@ func balanceLoad(topology *Topology, observed observations, load measuredLoad) {
 		for source.work >= minSourceWork && source.utilization >= minSourceUtilization && (b.shedLeadership(source) || b.shedReplica(source)) {
 		}
 	}
+}
+
+// resetLeaderOffsets returns to balancing by count if the link of a node with extra leaderships was full. A leader
+// sends each record to its followers and to the gateways. See journal/zone-failover.md.
+func resetLeaderOffsets(topology *Topology, load measuredLoad) (isReset bool) {
+	for id, node := range topology.Nodes {
+		isReset = isReset || load.hadFullLink[id] && node.Offset.Leaders < 0
+	}
+	if isReset {
+		for id, node := range topology.Nodes {
+			node.Offset.Leaders = 0
+			topology.Nodes[id] = node
+		}
+	}
+	return isReset
 }
 
 // addShard excludes the nodes of a moving shard, whose utilization is about to change.
@@ -130,14 +150,16 @@ func (b *loadBalancer) selectBetterMove(best loadMove, id shard.ID, source, dest
 func (m loadMove) getPeak() float64 { return max(m.sourceUtilization, m.destinationUtilization) }
 
 // shedLeadership lets a node gain only half the maximum offset, because a leader also
-// needs network capacity, which is not measured.
+// needs network capacity, which is known only once a link is full.
 func (b *loadBalancer) shedLeadership(source *loadedNode) bool {
 	var best loadMove
 	limit := b.getMaxOffset()
 	for _, id := range source.shards {
 		targets := b.topology.Targets[id]
 		for _, follower := range targets[1:] {
-			if destination := b.loadedNodes[follower]; targets[0] == source.ID && max(source.Offset.Leaders, -2*destination.Offset.Leaders) < limit {
+			destination := b.loadedNodes[follower]
+			hasBandwidth := !destination.hadFullLink || destination.Offset.Leaders > 0
+			if targets[0] == source.ID && hasBandwidth && max(source.Offset.Leaders, -2*destination.Offset.Leaders) < limit {
 				best = b.selectBetterMove(best, id, source, destination, leaderMoveMargin)
 			}
 		}

@@ -15,7 +15,7 @@ import (
 // measurements by 4%. It also returns the throughput as a fraction of the perfectly balanced one.
 func simulateLoad(topology *Topology, peakUtilization float64, noise *rand.Rand) (measuredLoad, float64) {
 	const gatewayWork = 30_000
-	load := measuredLoad{map[shard.NodeID]float64{}, map[shard.ID]float64{}}
+	load := measuredLoad{map[shard.NodeID]float64{}, map[shard.ID]float64{}, map[shard.NodeID]bool{}}
 	work := map[shard.NodeID]float64{}
 	for _, id := range topology.Layout.ListShards(shard.KindGroup) {
 		load.commandRates[id] = float64(5000 + hashPlacement(id, 0)%5000)
@@ -68,6 +68,28 @@ func TestLoadBalancerIgnoresModerateLoadAndMovingShards(t *testing.T) {
 		balanceLoad(next, observed, load)
 		if !computeDelta(topology, next).isEmpty() {
 			t.Errorf("the topology changed at utilization %v", peakUtilization)
+		}
+	}
+}
+
+func TestFullLinksRestoreEvenLeaderships(t *testing.T) {
+	topology, noise := buildTestTopology(6, shard.Layout{AccountShardCount: 8, GroupShardCount: 16}), rand.New(rand.NewPCG(1, 1))
+	for _, isFull := range []bool{false, true} {
+		for range 6 {
+			load, _ := simulateLoad(topology, 1, noise)
+			for id := range topology.Nodes {
+				load.hadFullLink[id] = isFull
+			}
+			next := topology.buildNextVersion()
+			balanceLoad(next, observeSettled(topology, nil), load)
+			topology = planUntilStable(t, next, nil)
+		}
+		counts := make([]int, len(topology.Nodes))
+		for _, id := range topology.Layout.ListShards(shard.KindGroup) {
+			counts[topology.Targets[id][0]-1]++
+		}
+		if isEven := slices.Max(counts)-slices.Min(counts) <= 1; isEven != isFull {
+			t.Errorf("with full links %t the nodes lead %v group shards, expected an even count only with full links", isFull, counts)
 		}
 	}
 }

@@ -52,6 +52,7 @@ type Node struct {
 	closeOnce  func() error
 	speed      *speedMonitor
 	meter      utilizationMeter // belongs to runMembership
+	linkMeter  linkMeter        // belongs to runMembership
 	// initialReplicaID is this node's Raft ID if the cluster is created now. It
 	// is never stored beforehand, so no restored disk can claim it again (I8).
 	initialReplicaID rafthost.ReplicaID

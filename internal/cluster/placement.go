@@ -35,6 +35,7 @@ type nodeReport struct {
 	TopologyVersion  uint64                         `json:"topology_version"`
 	TopologyRevision uint64                         `json:"topology_revision"`
 	Utilization      float64                        `json:"utilization,omitempty"`
+	HadFullLink      bool                           `json:"had_full_link,omitempty"`
 	LedShards        map[shard.ID]rafthost.LedShard `json:"led_shards,omitempty"`
 	receiveTime      time.Time
 }
@@ -242,9 +243,10 @@ func (l *placementLeader) summarizeReports(topology *Topology, reports map[shard
 }
 
 func (l *placementLeader) summarizeLoad(observed observations) measuredLoad {
-	load, reports := measuredLoad{map[shard.NodeID]float64{}, map[shard.ID]float64{}}, l.copyReports()
+	load, reports := measuredLoad{map[shard.NodeID]float64{}, map[shard.ID]float64{}, map[shard.NodeID]bool{}}, l.copyReports()
 	for id, report := range reports {
 		load.utilizations[id] = report.Utilization
+		load.hadFullLink[id] = report.HadFullLink
 	}
 	for id, leader := range observed.leaders {
 		load.commandRates[id] = reports[leader].LedShards[id].CommandRate

@@ -46,3 +46,22 @@ func (m *utilizationMeter) measureUtilization(congested time.Duration) float64 {
 	}
 	return m.utilization + max(0, m.congestion-toleratedCongestion)
 }
+
+// linkMeter remembers that writes waited for the node's link for most of several reports.
+type linkMeter struct {
+	sampleTime, fullTime time.Time
+	waitDuration         time.Duration
+	waitFraction         float64
+}
+
+// checkFullLink takes LinkStatistics.TotalWaitDuration, and reports whether the link was full recently.
+func (m *linkMeter) checkFullLink(waitDuration time.Duration, now time.Time) bool {
+	const minWaitFraction, retention = 0.5, 10 * time.Minute
+	latest := (waitDuration - m.waitDuration).Seconds() / max(now.Sub(m.sampleTime), time.Millisecond).Seconds()
+	m.sampleTime, m.waitDuration = now, waitDuration
+	m.waitFraction += (latest - m.waitFraction) * utilizationSmoothing
+	if m.waitFraction > minWaitFraction {
+		m.fullTime = now
+	}
+	return now.Sub(m.fullTime) < retention
+}
