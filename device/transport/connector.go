@@ -178,7 +178,7 @@ func (c *connector) returnToPreferredNode(conn *connection) *connection {
 		}
 		return nil
 	}
-	if _, refusal := session.transmit(ctx, successor, session.buildAuthentication(successor)); refusal != nil || !keepSuccessor() {
+	if _, refusal := session.transmit(ctx, successor, session.buildAuthentication(successor), 0); refusal != nil || !keepSuccessor() {
 		return nil
 	}
 	c.client.endPushes(conn)

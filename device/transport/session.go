@@ -226,7 +226,7 @@ func (s *Session) waitForConnection(ctx context.Context) (*connection, error) {
 // is OUTCOME_UNKNOWN.
 func (s *Session) Call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
 	var lastRefusal error
-	for attemptCount := 0; ; attemptCount++ {
+	for attemptCount, callTime := 0, time.Now(); ; attemptCount++ {
 		isUnknown := korvelv1.GetErrorCode(lastRefusal) == korvelv1.Error_OUTCOME_UNKNOWN
 		conn, err := s.waitForConnection(ctx)
 		if err != nil && isUnknown {
@@ -235,7 +235,7 @@ func (s *Session) Call(ctx context.Context, request *korvelv1.Request) (*korvelv
 			// The first error gives the code: the session's end takes precedence over a retryable refusal.
 			return nil, errors.Join(err, lastRefusal)
 		}
-		response, refusal := s.transmit(ctx, conn, request)
+		response, refusal := s.transmit(ctx, conn, request, time.Since(callTime))
 		if !refusal.GetCode().IsRetryable() {
 			s.retries.addTokens(1 + min(attemptCount, 1))
 		}
@@ -284,20 +284,23 @@ func (s *Session) CallOnce(ctx context.Context, request *korvelv1.Request) (*kor
 	if err != nil {
 		return nil, err
 	}
-	response, refusal := s.transmit(ctx, conn, request)
+	response, refusal := s.transmit(ctx, conn, request, 0)
 	if refusal != nil {
 		return nil, refusal
 	}
 	return response, nil
 }
 
-func (s *Session) transmit(ctx context.Context, conn *connection, request *korvelv1.Request) (*korvelv1.Response, *korvelv1.Error) {
+func (s *Session) transmit(
+	ctx context.Context, conn *connection, request *korvelv1.Request, waited time.Duration,
+) (*korvelv1.Response, *korvelv1.Error) {
 	const maxRequestBytes = korvelv1.MaxFrameBytes - 2*targetFrameBytes
 	if size := request.SizeVT(); size > maxRequestBytes {
 		return nil, korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "request has %d bytes, the limit is %d", size, maxRequestBytes)
 	}
 	envelope := &korvelv1.Request{
 		SessionId: s.id, GroupId: request.GroupId, FollowsConflict: request.FollowsConflict, Body: request.Body,
+		WaitedMs: uint32(min(waited.Milliseconds(), math.MaxUint32)),
 	}
 	start := time.Now()
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {

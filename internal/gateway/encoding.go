@@ -28,6 +28,7 @@ var (
 	fieldSessionID       = wirefield.FindNumber(&korvelv1.Request{}, "session_id")
 	fieldGroupID         = wirefield.FindNumber(&korvelv1.Request{}, "group_id")
 	fieldTimeout         = wirefield.FindNumber(&korvelv1.Request{}, "timeout_ms")
+	fieldWaited          = wirefield.FindNumber(&korvelv1.Request{}, "waited_ms")
 	fieldFollowsConflict = wirefield.FindNumber(&korvelv1.Request{}, "follows_conflict")
 	fieldSubscribeGroups = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "groups")
 	fieldMaxRecordBytes  = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "max_record_bytes")
@@ -92,6 +93,7 @@ type request struct {
 	kind            *requestKind // nil if the body is absent or unknown
 	body            []byte
 	encoded         []byte
+	waited          time.Duration
 	followsConflict bool
 }
 
@@ -105,6 +107,8 @@ func parseRequest(encoded []byte) (request, error) {
 			r.sessionID = uint32(field.varint)
 		case field.number == fieldTimeout:
 			r.timeout = time.Duration(uint32(field.varint)) * time.Millisecond
+		case field.number == fieldWaited:
+			r.waited = time.Duration(uint32(field.varint)) * time.Millisecond
 		case field.number == fieldFollowsConflict:
 			r.followsConflict = field.varint != 0
 		case field.number == fieldGroupID && field.isBytes:

@@ -68,7 +68,8 @@ func (s *clientSession) forwardRequest(r request, finish func(responseBytes int)
 	flowKind := s.selectFlowKind(r)
 	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, class: flowKind.GetPolicy().Class, finish: finish}
 	refusal = g.admitRequest(&call.ticket, flowcontrol.Request{
-		Kind: flowKind, Session: &s.usage, Shard: shardID, GroupID: r.groupID, ByteCount: len(r.encoded), Timeout: r.timeout,
+		Kind: flowKind, Session: &s.usage, Shard: shardID, GroupID: r.groupID, ByteCount: len(r.encoded),
+		Timeout: r.timeout, Waited: r.waited,
 	})
 	if refusal != nil {
 		return refusal

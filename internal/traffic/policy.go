@@ -60,7 +60,6 @@ type Policy struct {
 	// Timeout bounds the time from a request's arrival to its start on the leader.
 	Timeout time.Duration
 	// AppendsRecord marks a request that causes pushes, so its rate follows their lag.
-	// Later commits invalidate it, so the newest goes first once the oldest has waited for StaleAge.
 	AppendsRecord bool
 	Window        WindowPolicy
 }
@@ -73,7 +72,7 @@ var policies = [kindCount]Policy{
 	KindSubscription:   {Interactive, subscriptionPool, 1, 8, 30 * second, false, WindowPolicy{}},
 	KindLongPoll:       {Interactive, longPollPool, 4, 8, 30 * second, false, WindowPolicy{}},
 	// Messages are cheap only in batches, so their window has a higher minimum.
-	KindMessage: {Interactive, ordinaryPool, 1, 8, 30 * second, true, newRequestWindow(150*millisecond, 32)},
+	KindMessage: {Interactive, ordinaryPool, 1, 8, 60 * second, true, newRequestWindow(150*millisecond, 32)},
 	KindRead:    {Interactive, ordinaryPool, 1, 8, 30 * second, false, newRequestWindow(150*millisecond, 16)},
 	KindWrite:   {Interactive, ordinaryPool, 1, 8, 30 * second, false, newRequestWindow(300*millisecond, 16)},
 	// A commit that has waited for long has probably lost its epoch.
@@ -96,8 +95,12 @@ const (
 	RetryDelay = time.Second
 	// StaleAge is the wait after which a message or commit may have lost its epoch.
 	StaleAge = time.Second
-	// OldestShareDivisor is the number of starts of which the oldest request gets one while the newest go first.
-	OldestShareDivisor = 4
+	// NewestShareDivisor is the number of starts of which the newest request gets one behind stale ones, so that
+	// clients that overstate their waits cannot take all.
+	NewestShareDivisor = 8
+	// A request that appends a record stops waiting with 1/ExpiryMarginDivisor of its call's time left. Under a
+	// lasting overload, each would otherwise start too late for its caller to hear the result.
+	ExpiryMarginDivisor = 16
 	// MaxRepeatCount is the number of small requests of one session that may skip their windows after a conflict.
 	MaxRepeatCount = 32
 	// InitialWindowCount is the first size of a window, in small requests.

@@ -160,6 +160,8 @@ type Request struct {
 	ByteCount int
 	// Timeout, unless it is zero, shortens the timeout of the policy.
 	Timeout time.Duration
+	// Waited is the time since the first transmission, to any gateway.
+	Waited time.Duration
 }
 
 // Admit charges request to ticket, which must then be released. If a budget is exhausted, it returns the
@@ -171,6 +173,10 @@ func (c *Controller) Admit(ticket *Ticket, request Request) (exhaustedScope stri
 		node: &c.node.pools[p.Pool], session: &request.Session.pools[p.Pool],
 	}
 	ticket.deadline = ticket.arrivalTime + min(cmp.Or(request.Timeout, p.Timeout), p.Timeout)
+	ticket.callTime, ticket.queueDeadline = ticket.arrivalTime-request.Waited, ticket.deadline
+	if p.AppendsRecord {
+		ticket.queueDeadline -= min(ticket.deadline-ticket.callTime, p.Timeout) / traffic.ExpiryMarginDivisor
+	}
 	if request.Kind < traffic.WindowedKindCount {
 		ticket.window = &c.windows[request.Shard][request.Kind]
 		ticket.shard = &ticket.window.admittedBytes

@@ -23,6 +23,8 @@ type Ticket struct {
 	handler                     Handler
 
 	arrivalTime, startTime, deadline time.Duration
+	// callTime is that of the request's first transmission. It waits for its window until queueDeadline.
+	callTime, queueDeadline time.Duration
 	// windowCost is what a started request occupies of its window, and inFlight what all did then.
 	windowCost, inFlight int64
 }

@@ -1,6 +1,8 @@
 package flowcontrol
 
 import (
+	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,9 +45,9 @@ func (w *window) enterOrEnqueue(t *Ticket) bool {
 		w.startTicket(t, t.arrivalTime)
 		return true
 	case t.exceedsFairShare():
-		w.queues[1] = append(w.queues[1], t)
+		w.queues[1] = insertByCallTime(w.queues[1], t)
 	default:
-		w.queues[0] = append(w.queues[0], t)
+		w.queues[0] = insertByCallTime(w.queues[0], t)
 	}
 	return false
 }
@@ -145,37 +147,42 @@ func (w *window) takeTicket() (t *Ticket) {
 	}
 	now := traffic.ReadClock()
 	t = w.dequeueTicket(now)
-	if now < t.deadline {
+	if now < t.queueDeadline {
 		w.startTicket(t, now)
 	}
 	return t
 }
 
-// dequeueTicket avoids the state in which every request waits so long that the leader refuses it.
+// dequeueTicket takes the oldest call, so that a backlog fails no call that it delays by less than its timeout.
 func (w *window) dequeueTicket(now time.Duration) (t *Ticket) {
 	queue, heavy := &w.queues[0], &w.queues[1]
-	isStale := func(queue []*Ticket) bool { return len(queue) > 0 && now-queue[0].arrivalTime > traffic.StaleAge }
 	w.dequeueCount++
-	if w.policy.AppendsRecord && w.dequeueCount%traffic.OldestShareDivisor != 0 && (isStale(*queue) || isStale(*heavy)) {
-		last, heavyLast := len(*queue)-1, len(*heavy)-1
-		if last < 0 || heavyLast >= 0 && (*heavy)[heavyLast].arrivalTime-traffic.FairSharePenalty > (*queue)[last].arrivalTime {
-			queue, last = heavy, heavyLast
-		}
+	if last := len(*queue) - 1; last >= 0 && w.dequeueCount%traffic.NewestShareDivisor == 0 &&
+		(isStale(*queue, now) || isStale(*heavy, now)) {
 		t, (*queue)[last], *queue = (*queue)[last], nil, (*queue)[:last]
 		return t
 	}
-	if len(*queue) == 0 || len(*heavy) > 0 && (*heavy)[0].arrivalTime+traffic.FairSharePenalty < (*queue)[0].arrivalTime {
+	if len(*queue) == 0 || len(*heavy) > 0 && (*heavy)[0].callTime+traffic.FairSharePenalty < (*queue)[0].callTime {
 		queue = heavy
 	}
 	t, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]
 	return t
 }
 
+func isStale(queue []*Ticket, now time.Duration) bool {
+	return len(queue) > 0 && now-queue[0].callTime > traffic.StaleAge
+}
+
+func insertByCallTime(queue []*Ticket, t *Ticket) []*Ticket {
+	index := sort.Search(len(queue), func(index int) bool { return queue[index].callTime > t.callTime })
+	return slices.Insert(queue, index, t)
+}
+
 func (w *window) takeExpiredTickets(now time.Duration) (expired []*Ticket) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for index, queue := range w.queues {
-		for len(queue) > 0 && now >= queue[0].deadline {
+		for len(queue) > 0 && now >= queue[0].queueDeadline {
 			expired = append(expired, queue[0])
 			queue[0], queue = nil, queue[1:]
 		}

@@ -2,6 +2,7 @@ package flowcontrol
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -20,16 +21,17 @@ func (r *recordedRequest) StartRequest()  { r.isStarted.Store(true) }
 func (r *recordedRequest) ExpireRequest() { r.isExpired.Store(true) }
 
 // fillWindow returns a function that submits a request to a full window, and one of its active requests.
-func fillWindow(kind traffic.Kind) (submit func(timeout time.Duration) *recordedRequest, active *recordedRequest) {
+func fillWindow(kind traffic.Kind) (submit func(request Request) *recordedRequest, active *recordedRequest) {
 	controller := NewController(Config{Layout: modelLayout, MaxBytes: 256 << 20})
-	submit = func(timeout time.Duration) *recordedRequest {
+	submit = func(request Request) *recordedRequest {
 		r := new(recordedRequest)
-		controller.Admit(&r.Ticket, Request{Kind: kind, Session: new(Usage), Shard: shard.NewID(shard.KindGroup, 0), Timeout: timeout})
+		request.Kind, request.Session, request.Shard = kind, new(Usage), shard.NewID(shard.KindGroup, 0)
+		controller.Admit(&r.Ticket, request)
 		r.Submit(r)
 		return r
 	}
 	for range traffic.InitialWindowCount {
-		active = submit(0)
+		active = submit(Request{})
 	}
 	return submit, active
 }
@@ -37,7 +39,7 @@ func fillWindow(kind traffic.Kind) (submit func(timeout time.Duration) *recorded
 func TestRequestDoesNotStartAfterItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		submit, active := fillWindow(traffic.KindWrite)
-		short, long := submit(time.Second), submit(2*time.Second)
+		short, long := submit(Request{Timeout: time.Second}), submit(Request{Timeout: 2 * time.Second})
 		time.Sleep(time.Second)
 		active.Release(false)
 		synctest.Wait()
@@ -47,20 +49,35 @@ func TestRequestDoesNotStartAfterItsTimeout(t *testing.T) {
 	})
 }
 
-func TestNewestMessageStartsFirstOnlyBehindStaleOnes(t *testing.T) {
-	for age, expectsNewest := range map[time.Duration]bool{traffic.StaleAge / 2: false, 2 * traffic.StaleAge: true} {
-		synctest.Test(t, func(t *testing.T) {
-			submit, active := fillWindow(traffic.KindMessage)
-			oldest := submit(0)
-			time.Sleep(age)
-			newest := submit(0)
+func TestOldestCallsStartFirstButCannotExcludeOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		submit, active := fillWindow(traffic.KindMessage)
+		recent := submit(Request{})
+		var expectedOrder []*recordedRequest
+		for index := range time.Duration(traffic.NewestShareDivisor) {
+			expectedOrder = slices.Insert(expectedOrder, 0, submit(Request{Waited: (10 + index) * time.Second}))
+		}
+		for index, expected := range slices.Insert(expectedOrder, traffic.NewestShareDivisor-1, recent) {
+			wasStarted := expected.isStarted.Load()
 			active.Release(false)
 			synctest.Wait()
-			if newest.isStarted.Load() != expectsNewest || oldest.isStarted.Load() == expectsNewest {
-				t.Errorf("after %v, the newest message started: %t", age, newest.isStarted.Load())
+			if active = expected; wasStarted || !expected.isStarted.Load() {
+				t.Fatalf("start %d went to another request", index)
 			}
-		})
-	}
+		}
+	})
+}
+
+func TestQueuedMessageDoesNotStartJustBeforeItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		submit, active := fillWindow(traffic.KindMessage)
+		late := submit(Request{Waited: 59 * time.Second, Timeout: time.Second})
+		active.Release(false)
+		synctest.Wait()
+		if !late.isExpired.Load() {
+			t.Error("a message started with 1 s of 60 left")
+		}
+	})
 }
 
 // The shard has unlimited capacity, and a disk whose syncs take 10 to 210 ms.

@@ -734,6 +734,8 @@ type Request struct {
 	GroupId []byte `protobuf:"bytes,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// If not zero, the service does not start the request later than this after receiving it.
 	TimeoutMs uint32 `protobuf:"varint,63,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// The time since the request's first transmission. A retransmission thereby keeps its position in a queue.
+	WaitedMs uint32 `protobuf:"varint,61,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	// The request continues a write that its group has refused because of another member's. A few such requests
 	// of each session skip the gateway's queues, in which they would lose their epoch again.
 	FollowsConflict bool `protobuf:"varint,62,opt,name=follows_conflict,json=followsConflict,proto3" json:"follows_conflict,omitempty"`
@@ -832,6 +834,13 @@ func (x *Request) GetGroupId() []byte {
 func (x *Request) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Request) GetWaitedMs() uint32 {
+	if x != nil {
+		return x.WaitedMs
 	}
 	return 0
 }
@@ -1824,14 +1833,15 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\x12%\n" +
 	"\x0ehome_addresses\x18\f \x03(\tR\rhomeAddresses\"\x15\n" +
 	"\x13CloseSessionRequest\"\r\n" +
-	"\vPingRequest\"\xa2\x13\n" +
+	"\vPingRequest\"\xbf\x13\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\rR\tsessionId\x12\x19\n" +
 	"\bgroup_id\x18\x03 \x01(\fR\agroupId\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18? \x01(\rR\ttimeoutMs\x12)\n" +
+	"timeout_ms\x18? \x01(\rR\ttimeoutMs\x12\x1b\n" +
+	"\twaited_ms\x18= \x01(\rR\bwaitedMs\x12)\n" +
 	"\x10follows_conflict\x18> \x01(\bR\x0ffollowsConflict\x12,\n" +
 	"\x04send\x18\x04 \x01(\v2\x16.korvel.v1.SendRequestH\x00R\x04send\x122\n" +
 	"\x06commit\x18\x05 \x01(\v2\x18.korvel.v1.CommitRequestH\x00R\x06commit\x12D\n" +

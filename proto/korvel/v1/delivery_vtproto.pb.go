@@ -311,6 +311,7 @@ func (m *Request) CloneVT() *Request {
 	r.Id = m.Id
 	r.SessionId = m.SessionId
 	r.TimeoutMs = m.TimeoutMs
+	r.WaitedMs = m.WaitedMs
 	r.FollowsConflict = m.FollowsConflict
 	if rhs := m.GroupId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1569,6 +1570,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.WaitedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.GroupId) > 0 {
 		i -= len(m.GroupId)
@@ -3024,6 +3032,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.WaitedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitedMs))
 	}
 	if m.FollowsConflict {
 		n += 3
@@ -6764,6 +6775,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Request_GetEscrow{GetEscrow: v}
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedMs", wireType)
+			}
+			m.WaitedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 62:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FollowsConflict", wireType)
