@@ -15,7 +15,7 @@ func TestVerificationSkipsOnlyGroupsThatCannotLackAMessage(t *testing.T) {
 		t.Fatal(err)
 	}
 	loaded.Traffic.MessagesPerSecond = 20
-	w := &worker{Options: Options{DerivesPopulation: true}, plan: plan.New(loaded)}
+	w := &worker{Options: Options{Workload: loaded, DerivesPopulation: true}, plan: plan.New(loaded)}
 	w.devices = make([]*simulatedDevice, w.plan.DeviceCount) // Other workers run every operation.
 	organization, d := w.plan.Organizations[0], &simulatedDevice{worker: w}
 	w.plan.BuildGroups(organization)
