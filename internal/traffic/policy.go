@@ -122,8 +122,10 @@ const (
 	saturatedProcessorDelay = time.Millisecond
 	// preemptionDuration bridges the round trips between the requests of a revocation.
 	preemptionDuration = 200 * time.Millisecond
-	// After preemptionBudget, revocations preempt for half of the time, because any user can cause them.
-	preemptionBudget = 10 * time.Second
+	// Preemption can stop nearly all ordinary work, and any user can cause it. So beyond preemptionBudget it
+	// takes one part in preemptionShareDivisor of the time.
+	preemptionBudget       = 2 * time.Second
+	preemptionShareDivisor = 10
 )
 
 func newRequestWindow(targetDelay time.Duration, minCount int64) WindowPolicy {

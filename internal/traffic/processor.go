@@ -47,7 +47,7 @@ type ProcessorMeter struct {
 	// preemptionEnd is a ReadClock time, or 0.
 	preemptionEnd     atomic.Int64
 	isBudgetExhausted atomic.Bool
-	// usedBudget belongs to Run. It rises during preemption, and falls as fast otherwise.
+	// usedBudget belongs to Run. It rises during preemption, and falls slowly otherwise.
 	usedBudget time.Duration
 }
 
@@ -73,10 +73,10 @@ func (m *ProcessorMeter) Run(ctx context.Context) {
 func (m *ProcessorMeter) updatePreemption(now, elapsed time.Duration) {
 	end := m.preemptionEnd.Load()
 	if end == 0 {
-		elapsed = -elapsed
+		elapsed /= 1 - preemptionShareDivisor
 	}
 	m.usedBudget = min(max(m.usedBudget+elapsed, 0), preemptionBudget)
-	isExhausted := m.usedBudget == preemptionBudget || m.isBudgetExhausted.Load() && m.usedBudget > preemptionBudget*9/10
+	isExhausted := m.usedBudget == preemptionBudget || m.isBudgetExhausted.Load() && m.usedBudget > preemptionBudget*3/4
 	m.isBudgetExhausted.Store(isExhausted)
 	if time.Duration(end) <= now || isExhausted {
 		m.preemptionEnd.CompareAndSwap(end, 0)

@@ -40,9 +40,10 @@ func TestPreemptionNeedsSaturatedProcessorsAndEnds(t *testing.T) {
 	}
 }
 
-func TestContinuousRevocationsPreemptForHalfOfTheTime(t *testing.T) {
+func TestContinuousRevocationsPreemptForATenthOfTheTime(t *testing.T) {
 	const duration = 100 * time.Second
-	if actual := measurePreemption(t, 2*saturatedProcessorDelay, duration); actual < duration/2 || actual > duration/2+preemptionBudget {
-		t.Errorf("preemption lasted %v of %v, expected half plus at most %v", actual, duration, preemptionBudget)
+	actual := measurePreemption(t, 2*saturatedProcessorDelay, duration)
+	if actual < duration/10 || actual > duration/10+preemptionBudget {
+		t.Errorf("preemption lasted %v of %v, expected a tenth plus at most %v", actual, duration, preemptionBudget)
 	}
 }

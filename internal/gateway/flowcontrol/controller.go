@@ -143,6 +143,7 @@ func (c *Controller) expireRequests() {
 	now := traffic.ReadClock()
 	for _, windows := range c.windows {
 		for kind := range windows {
+			windows[kind].resumeIfNotPreempted(now)
 			for _, ticket := range windows[kind].takeExpiredTickets(now) {
 				ticket.handler.ExpireRequest()
 			}

@@ -70,13 +70,27 @@ func (w *window) startTicket(t *Ticket, now time.Duration) {
 	t.startTime, t.inFlight = now, w.inFlight
 }
 
+func (w *window) updatePreemption(now time.Duration) {
+	if now-w.checkTime >= preemptionCheckInterval {
+		w.isPreempted, w.checkTime = w.hasBacklog() && w.checkPreemption(), now
+	}
+}
+
+// resumeIfNotPreempted keeps a preemption from lasting until a slow request has finished.
+func (w *window) resumeIfNotPreempted(now time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isPreempted {
+		w.updatePreemption(now)
+		w.startDispatcher()
+	}
+}
+
 func (w *window) finishTicket(t *Ticket, isServed bool) {
 	now := traffic.ReadClock()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if now-w.checkTime >= preemptionCheckInterval {
-		w.isPreempted, w.checkTime = w.hasBacklog() && w.checkPreemption(), now
-	}
+	w.updatePreemption(now)
 	if isServed && !w.isPreempted {
 		w.limit.AddSample(traffic.Sample{SendTime: t.startTime, ReplyTime: now, Delay: now - t.startTime, InFlight: t.inFlight})
 	}
