@@ -26,7 +26,8 @@ type Abridgement struct {
 	LeafCiphertexts [][]byte
 }
 
-// WithAbridgement returns a copy of m that ProcessCommit treats as an abridged commit.
+// WithAbridgement returns a copy of m that ProcessCommit treats as an abridged commit. A member needs
+// Config.AcceptsAbridgedCommits for that.
 func (m *Message) WithAbridgement(abridgement Abridgement) *Message {
 	return &Message{Public: m.Public, abridgement: &abridgement}
 }

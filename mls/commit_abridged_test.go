@@ -14,7 +14,7 @@ func abridgeCommit(committer *Group, result *CommitResult) (*Message, Abridgemen
 
 func TestAbridgedCommitIsAuthenticated(t *testing.T) {
 	config := newTestConfig()
-	config.Cache = NewCache(1024)
+	config.Cache, config.AcceptsAbridgedCommits = NewCache(1024), true
 	g := newTestGroup(t, ciphersuite.Default(), config, 64)
 	result := requireValue(g.members[1].Commit(CommitOptions{Proposals: []*Proposal{NewRemoveProposal(9)}}))
 	for _, test := range []struct {
@@ -51,4 +51,19 @@ func TestAbridgedCommitIsAuthenticated(t *testing.T) {
 	message, _ := abridgeCommit(g.members[1], result)
 	_, _, err := g.server.ProcessCommit(message, nil)
 	requireError(t, err, ErrSignature)
+}
+
+func TestBothFormsAgreeOnAWrongMembershipTag(t *testing.T) {
+	config := newTestConfig()
+	config.AcceptsAbridgedCommits = true
+	g := newTestGroup(t, ciphersuite.Default(), config, 8)
+	result := requireValue(g.members[1].Commit(CommitOptions{}))
+	abridged, abridgement := abridgeCommit(g.members[1], result)
+	complete := reparseMessage(result.Message).Public
+	complete.MembershipTag = invertLastBit(complete.MembershipTag)
+	_, _, abridgedErr := g.members[4].ProcessCommit(abridged.WithAbridgement(abridgement), ProcessOptions{})
+	_, _, completeErr := g.members[4].ProcessCommit(reparseMessage(&Message{Public: complete}), ProcessOptions{})
+	if abridgedErr != nil || completeErr != nil {
+		t.Errorf("the abridged commit returned %v and the complete one %v, expected no error", abridgedErr, completeErr)
+	}
 }

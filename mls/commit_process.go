@@ -159,10 +159,13 @@ func (g *Group) ProcessCommit(message *Message, options ProcessOptions) (*Group,
 	}
 	defer commit.releaseBuffer()
 	path := commit.Commit.Path
+	if path == nil || !g.config.AcceptsAbridgedCommits {
+		if err := checkMembershipTag(message, commit); err != nil {
+			return nil, &outcome.summary, err
+		}
+	}
 	if commit.abridgement != nil {
 		path = commit.abridgement.expandPath(path, outcome, g.ownIndex)
-	} else if err := checkMembershipTag(message, commit); err != nil {
-		return nil, &outcome.summary, err
 	}
 	next, err := g.followCommit(path, outcome, options)
 	return next, &outcome.summary, err

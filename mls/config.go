@@ -28,6 +28,10 @@ type Config struct {
 	// the proposals that it references and of their Update leaves. It is for a delivery
 	// service that supplies only proposals which VerifyProposal has accepted in that epoch.
 	SkipsProposalSignatures bool
+	// AcceptsAbridgedCommits makes a member ignore the membership tag of any commit with an
+	// update path. Set it if some members get abridged commits, which have no such tag, so that
+	// all accept the same commits. The confirmation tag proves the committer's membership.
+	AcceptsAbridgedCommits bool
 	// Cache optionally shares public results between the groups of one process.
 	Cache *Cache
 	// MaxPastEpochs is the number of previous epochs whose application messages can

@@ -133,7 +133,10 @@ func (g *testGroup) deliverCommit(committer int, result *CommitResult, options P
 		g.members[i], _, err = member.ProcessCommit(message, options)
 		requireError(g.t, err, expectedErr)
 		if abridged != nil && err == nil {
-			next, _, err := member.ProcessCommit(abridged, options)
+			accepting := *member
+			accepting.config = new(*member.config)
+			accepting.config.AcceptsAbridgedCommits = true
+			next, _, err := accepting.ProcessCommit(abridged, options)
 			requireNoError(g.t, err)
 			requireEqualBytes(g.t, "state after the abridged commit", next.MarshalState(), g.members[i].MarshalState())
 		}

@@ -121,7 +121,8 @@ func TestMalformedCommitNamesItsSenderAndIsRepaired(t *testing.T) {
 	proxy := h.startProxy()
 	sender, receiver := h.enrolUser(), h.enrolUser(proxy.configureDevice)
 	group := h.createGroup(sender, receiver)
-	proxy.setRecordEditor(func(record *korvelv1.Record) { record.Body[len(record.Body)-1] ^= 1 })
+	const membershipTagBytes = 33 // The confirmation tag precedes it.
+	proxy.setRecordEditor(func(record *korvelv1.Record) { record.Body[len(record.Body)-membershipTagBytes-1] ^= 1 })
 	position, err := sender.UpdateLeaf(h.ctx, group)
 	h.requireNoError(err)
 	if event := h.receiveEvent(receiver, deviceengine.EventMalformedCommit); event.Sender != sender.User() || event.Sequence != position.Sequence {

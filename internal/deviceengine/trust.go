@@ -41,7 +41,8 @@ func (s *Shared) getTrustDomain(pinnedKeys []ed25519.PublicKey) *trustDomain {
 
 func (t *trustDomain) buildMLSConfig(clock *serviceClock, hasStore bool) *mls.Config {
 	config := &mls.Config{
-		Identity: ReadIdentity, ValidateCredential: t.validateLeaf, MaxPastEpochs: korvelv1.MessageEpochWindow, Now: clock.readTime,
+		AcceptsAbridgedCommits: true,
+		Identity:               ReadIdentity, ValidateCredential: t.validateLeaf, MaxPastEpochs: korvelv1.MessageEpochWindow, Now: clock.readTime,
 	}
 	// The tree of a device with a store loads from that store, so it cannot be shared.
 	if !hasStore {
