@@ -79,6 +79,11 @@ func (w *SealWait) SelectInquiredUsers(awaitedUsers []string, hasBacklog bool) (
 	return users
 }
 
+// HasSender reports whether a sender is waiting.
+func (w *SealWait) HasSender(now time.Time) bool {
+	return now.Sub(w.lastSenderInquiry) < 2*InquiryInterval
+}
+
 // GetWaitTime returns for how long senders had waited without interruption at their latest inquiry.
 func (w *SealWait) GetWaitTime() time.Duration { return w.lastSenderInquiry.Sub(w.firstSenderInquiry) }
 

@@ -34,16 +34,12 @@ func (a *siblingActivity) observeAccount(state *accountpb.Account, now time.Time
 
 // expediteRefreshes tells the siblings of each user that a group is urgent, and the group whether to wait for them.
 func (s *service) expediteRefreshes(ctx context.Context, request *servicepb.ExpediteRequest) (*servicepb.ExpediteResponse, error) {
-	if err := s.replica.ReadBarrier(ctx); err != nil { // A deposed leader sees neither sessions nor progress.
-		return nil, err
-	}
 	leader := s.getLeader(s.replica.LeaderContext())
 	if leader == nil {
 		return nil, shard.ErrNotLeader
 	}
 	response := &servicepb.ExpediteResponse{Verdicts: make([]servicepb.ExpediteResponse_Verdict, len(request.Users))}
-	var decisions sync.WaitGroup
-	defer decisions.Wait()
+	var decisions []func()
 	for index, user := range request.Users {
 		var isUpgradePending bool
 		state, err := readThrough(s.replica.View, func(reader shard.Reader) (*accountpb.Account, error) {
@@ -55,7 +51,7 @@ func (s *service) expediteRefreshes(ctx context.Context, request *servicepb.Expe
 			return nil, err
 		}
 		leader.publisher.enqueueUrgentGroup(user, state, request.GroupId)
-		decisions.Go(func() {
+		decisions = append(decisions, func() {
 			verdict := leader.reconciler.decideVerdict(ctx, user, state, request)
 			if isUpgradePending && verdict != servicepb.ExpediteResponse_REFRESHING {
 				verdict = servicepb.ExpediteResponse_UPGRADE_PENDING
@@ -63,6 +59,15 @@ func (s *service) expediteRefreshes(ctx context.Context, request *servicepb.Expe
 			response.Verdicts[index] = verdict
 		})
 	}
+	// The pushes need not wait for this, but a deposed leader sees neither sessions nor progress.
+	if err := s.replica.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	var tasks sync.WaitGroup
+	for _, decide := range decisions {
+		tasks.Go(decide)
+	}
+	tasks.Wait()
 	return response, nil
 }
 

@@ -160,7 +160,7 @@ func (c *handshakeCall) acquireTurn() error {
 	case c.isSenderStale && !c.isRefresh():
 		return newStaleLeafError(c.caller.User)
 	case c.isUrgent():
-		c.hasTurn = c.coordinator.scheduler.HasRefreshTurn()
+		c.isAwaited = c.coordinator.scheduler.HasRefreshTurn() || c.coordinator.sealWait.HasSender(time.Now())
 		return nil
 	case c.isInvited && !c.coordinator.scheduler.IsIdle(time.Now()): // It only fills the tree, and yields to all.
 		return group.ErrConflict
@@ -211,8 +211,8 @@ func (c *handshakeCall) admitCommit(held group.HeldProposals) error {
 // validateInEpoch runs validate on a worker, unless the epoch ends while it is queued.
 func (c *handshakeCall) validateInEpoch(validate func(*group.Epoch) error) error {
 	workers := c.ordinaryWorkers
-	if c.hasTurn || c.staleLeafCount >= minExpeditedLeafCount && c.isUrgent() {
-		workers = c.turnWorkers
+	if c.isAwaited || c.staleLeafCount >= minExpeditedLeafCount && c.isUrgent() {
+		workers = c.awaitedWorkers
 	} else if c.isUrgent() {
 		workers = c.refreshWorkers
 	}

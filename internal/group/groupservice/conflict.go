@@ -101,7 +101,7 @@ func (c *handshakeCall) buildConflict(turn group.Turn) (conflict *korvelv1.Confl
 	if turn.ReservedFor > 0 && c.proposal != nil && c.handshake.Epoch == turnEpoch && !c.isBehind && len(c.removals) == 0 {
 		conflict = &korvelv1.Conflict{Epoch: turnEpoch, HeadSequence: c.afterSequence} // It lacks only messages.
 	} else {
-		c.hasTurn = c.isRefresh() && (turn.ReservedFor > 0 || turn.SubmitProposal)
+		c.isAwaited = c.isRefresh() && (turn.ReservedFor > 0 || turn.SubmitProposal)
 		err = c.coordinator.runUnlocked(func() (err error) { conflict, err = c.readConflict(turn, turnEpoch); return err })
 	}
 	if err != nil {

@@ -79,8 +79,8 @@ func (c *call) serveFetch(request *korvelv1.FetchRequest, reply replyFunc) {
 // runRead runs a read of a tree or a replay. If the caller's leaf is stale, it is part of a refresh.
 func (c *call) runRead(read func() error) error {
 	workers := c.ordinaryWorkers
-	if c.hasTurn {
-		workers = c.turnWorkers
+	if c.isAwaited {
+		workers = c.awaitedWorkers
 	} else if c.caller.RevocationCount > 0 {
 		if err := c.readSnapshot(func(view *group.View) error {
 			if member, err := view.GetEntitledMember(c.id, c.caller.User); err == nil && member.RevocationCount < c.caller.RevocationCount {

@@ -218,3 +218,14 @@ func TestSealedTimeBudgetSurvivesALeaderChange(t *testing.T) {
 		}
 	})
 }
+
+func TestAwaitedRefreshPassesThoseOfOtherGroups(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		owner, sender := f.members[0], f.members[1]
+		defer occupyWorkers(f.cluster.Service(groupShard).(*service).refreshWorkers)()
+		f.sealMember(owner, 1)
+		f.requireSendResult(sender, korvelv1.Error_GROUP_SEALED)
+		f.refreshMember(owner, 1)
+		f.requireSendResult(sender, 0)
+	})
+}

@@ -65,9 +65,9 @@ type node struct {
 	replicaCount *atomic.Int64
 	// archiveMutex limits the writing of segments to one core.
 	archiveMutex sync.Mutex
-	// Refreshes have their own workers, so that they never queue behind other work. So do those with a turn,
-	// which would otherwise expire behind the first attempts in other groups.
-	turnWorkers, refreshWorkers, ordinaryWorkers, scanWorkers, headWorkers *workerPool
+	// Refreshes have their own workers, so that they never queue behind other work. So do those for which
+	// other users wait, which would otherwise queue behind the first attempts in thousands of groups.
+	awaitedWorkers, refreshWorkers, ordinaryWorkers, scanWorkers, headWorkers *workerPool
 	// fetchWorkers also bounds the memory of responses.
 	fetchWorkers *workerPool
 	fillBudget   fillBudget
@@ -100,7 +100,7 @@ func NewFactory(config Config) shard.ServiceFactory {
 		config: config, replicaCount: new(atomic.Int64), admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
 		epochs:          &epochCache{entries: group.NewCache[*group.Epoch](config.getTreeCacheBytes())},
 		recipients:      group.NewRecipientCache(config.SenderKey),
-		turnWorkers:     newWorkerPool(coreCount/2, refreshQueueTimeout),
+		awaitedWorkers:  newWorkerPool(coreCount/2, refreshQueueTimeout),
 		refreshWorkers:  newWorkerPool(coreCount/2, refreshQueueTimeout),
 		ordinaryWorkers: newWorkerPool(coreCount-1, ordinaryQueueTimeout),
 		scanWorkers:     newWorkerPool(coreCount-1, ordinaryQueueTimeout),
@@ -196,8 +196,8 @@ type call struct {
 	id       group.ID
 	caller   *servicepb.Caller
 	deadline traffic.Deadline
-	// hasTurn is set while a turn or a collection of refreshes waits for this request.
-	hasTurn bool
+	// isAwaited is set for a step of a refresh for which a sender, a turn or a collection waits.
+	isAwaited bool
 }
 
 func (s *service) serveDevice(request shard.Request) {
