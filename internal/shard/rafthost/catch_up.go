@@ -1,6 +1,7 @@
 package rafthost
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -10,17 +11,30 @@ import (
 	"korvel.example/korvel/internal/peer"
 )
 
-// minCatchUpBytes keeps a follower that has missed only a round or two in the replication lane.
-const minCatchUpBytes = 64 << 10
+const (
+	// minCatchUpBytes keeps a follower that has missed only a round or two in the replication lane.
+	minCatchUpBytes = 64 << 10
+	// Above maxLimitedBytes in a lane that waits for the link, further appends are held. promoteCatchUps
+	// therefore sends few bytes twice.
+	maxLimitedBytes = 512 << 10
+)
 
 // catchUp is a leader's state for a follower whose appends go through the log reader or the bulk lane.
 // Raft's limit on the bytes in flight bounds it.
 type catchUp struct {
 	lane peer.Lane
-	// pendingCount is the number of appends that a later one in another lane could overtake.
-	pendingCount int
+	// pending are the appends that a later one in another lane could overtake.
+	pending      []*pendingAppend
+	pendingBytes int
 	// held are the appends that wait for those, because the follower would reject them.
 	held []*raftpb.Message
+}
+
+// pendingAppend belongs to the log reader, except for byteCount.
+type pendingAppend struct {
+	message   *raftpb.Message
+	uncached  []uncachedEntry
+	byteCount int
 }
 
 // sendAppend keeps the appends to each follower in order.
@@ -33,22 +47,57 @@ func (r *replica) sendAppend(message *raftpb.Message) {
 func (r *replica) routeAppend(to ReplicaID, message *raftpb.Message) {
 	uncached, isCompacted := r.listUncachedEntries(message)
 	lane, c := r.selectAppendLane(to, message), r.catchUps[to]
-	switch h := r.host; {
+	switch {
 	case isCompacted:
 	case c == nil && lane == peer.LaneReplication && len(uncached) == 0:
 		r.queueMessage(lane, message)
 	case c != nil && (len(message.Entries) == 0 || r.isProbing(to)):
 		// Raft repeats these at each heartbeat, which would multiply a probe on a slow link.
-	case c != nil && (c.lane != lane || len(c.held) > 0):
+	case c != nil && (c.lane != lane || len(c.held) > 0 || lane != peer.LaneReplication && c.pendingBytes > maxLimitedBytes):
 		c.held = append(c.held, message)
-	case len(h.logReads) < cap(h.logReads):
-		if c == nil {
-			c = &catchUp{lane: lane}
-			r.catchUps[to] = c
+	default:
+		pending := &pendingAppend{message: message, uncached: uncached}
+		for _, entry := range message.Entries {
+			pending.byteCount += len(entry.Data)
 		}
-		c.pendingCount++
-		h.logReads <- func() { r.readAndSendAppend(c, message, uncached) }
+		r.startAppend(to, lane, pending)
 	}
+}
+
+// startAppend drops pending if the log reader's queue is full. Raft then retransmits it.
+func (r *replica) startAppend(to ReplicaID, lane peer.Lane, pending *pendingAppend) {
+	if h := r.host; len(h.logReads) < cap(h.logReads) {
+		c := cmp.Or(r.catchUps[to], &catchUp{lane: lane})
+		r.catchUps[to], c.pending, c.pendingBytes = c, append(c.pending, pending), c.pendingBytes+pending.byteCount
+		h.logReads <- func() { r.readAndSendAppend(c, pending) }
+	}
+}
+
+// promoteCatchUps sends again, in the replication lane, the appends of a follower that the quorum has come to
+// need. On a full link the shard would otherwise stop until the bulk lane has delivered them.
+func (r *replica) promoteCatchUps() {
+	for to, c := range r.catchUps {
+		if c.lane == peer.LaneReplication || !r.isNeededForQuorum(to) {
+			continue
+		}
+		delete(r.catchUps, to)
+		for _, pending := range c.pending {
+			r.startAppend(to, peer.LaneReplication, pending)
+		}
+		r.routeHeldAppends(to, c)
+	}
+}
+
+// isNeededForQuorum reports whether a leader's next commit waits for the follower to.
+func (r *replica) isNeededForQuorum(to ReplicaID) bool {
+	l := r.leadership.Load()
+	if l == nil {
+		return true
+	}
+	others := slices.DeleteFunc(excludeReplica(r.membership.Voters, to), func(voter ReplicaID) bool {
+		return voter != r.record.ID && (!l.getFollower(voter).isActive() || r.catchUps[voter] != nil)
+	})
+	return 2*len(others) <= len(r.membership.Voters)
 }
 
 // selectAppendLane chooses the bulk lane for a backlog of committed entries, unless the next commit
@@ -70,10 +119,7 @@ func (r *replica) selectAppendLane(to ReplicaID, message *raftpb.Message) peer.L
 	if committedBytes < minCatchUpBytes && (!f.isLagging || isPreferred && f.impairments == 0) {
 		return peer.LaneReplication
 	}
-	others := slices.DeleteFunc(excludeReplica(r.membership.Voters, to), func(voter ReplicaID) bool {
-		return voter != r.record.ID && (!l.getFollower(voter).isActive() || r.catchUps[voter] != nil)
-	})
-	if 2*len(others) <= len(r.membership.Voters) {
+	if r.isNeededForQuorum(to) {
 		return peer.LaneReplication
 	}
 	// A cluster is short of capacity until the preferred leader can take over again.
@@ -91,14 +137,14 @@ func (r *replica) isProbing(follower ReplicaID) (isProbing bool) {
 }
 
 // readAndSendAppend runs on the log reader.
-func (r *replica) readAndSendAppend(c *catchUp, message *raftpb.Message, uncached []uncachedEntry) {
-	h, to := r.host, ReplicaID(message.GetTo())
-	finish := func([]byte, error) { h.events.push(func() { r.finishAppend(to, c) }) } // Raft retransmits
-	if !h.loadEntries(uncached) {
+func (r *replica) readAndSendAppend(c *catchUp, pending *pendingAppend) {
+	h, to := r.host, ReplicaID(pending.message.GetTo())
+	finish := func([]byte, error) { h.events.push(func() { r.finishAppend(to, c, pending) }) } // Raft retransmits
+	if !h.loadEntries(pending.uncached) {
 		finish(nil, nil)
 		return
 	}
-	frame := peer.Message{Method: methodRaft, Payload: appendRaftMessage(nil, r.id, message)}
+	frame := peer.Message{Method: methodRaft, Payload: appendRaftMessage(nil, r.id, pending.message)}
 	if c.lane != peer.LaneReplication {
 		h.config.Transport.Call(to.NodeID(), c.lane, frame, finish)
 	} else {
@@ -106,12 +152,19 @@ func (r *replica) readAndSendAppend(c *catchUp, message *raftpb.Message, uncache
 	}
 }
 
-func (r *replica) finishAppend(to ReplicaID, c *catchUp) {
-	c.pendingCount--
-	if c.pendingCount > 0 {
+func (r *replica) finishAppend(to ReplicaID, c *catchUp, finished *pendingAppend) {
+	if r.catchUps[to] != c { // It was promoted.
 		return
 	}
-	delete(r.catchUps, to)
+	c.pending = slices.DeleteFunc(c.pending, func(pending *pendingAppend) bool { return pending == finished })
+	c.pendingBytes -= finished.byteCount
+	if len(c.pending) == 0 {
+		delete(r.catchUps, to)
+		r.routeHeldAppends(to, c)
+	}
+}
+
+func (r *replica) routeHeldAppends(to ReplicaID, c *catchUp) {
 	for _, message := range c.held {
 		if r.raft != nil && r.isCurrentLeader(message.GetTerm()) {
 			r.routeAppend(to, message)

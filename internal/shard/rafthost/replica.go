@@ -200,6 +200,7 @@ func (r *replica) tick() {
 		r.updateReserveUse(leadership)
 		r.retryReadIndex(leadership)
 		r.reconcile(leadership)
+		r.promoteCatchUps()
 		r.scheduleRound() // they are held during a transfer, which may have timed out
 	}
 }

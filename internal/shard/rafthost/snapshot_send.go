@@ -121,7 +121,16 @@ func (s *outgoingSnapshot) sendChunk(ctx context.Context, chunk []byte) error {
 	h := s.replica.host
 	payload := append(protowire.AppendBytes(nil, mustMarshalJSON(s.header)), chunk...)
 	s.header.Sequence++
-	_, err := CallPeer(ctx, h.config.Transport, s.header.To.NodeID(), peer.LaneBulk,
+	lane := peer.LaneBulk
+	if err := h.runOnLoop(func() error {
+		if s.replica.isNeededForQuorum(s.header.To) {
+			lane = peer.LaneReplication
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	_, err := CallPeer(ctx, h.config.Transport, s.header.To.NodeID(), lane,
 		peer.Message{Method: methodSnapshotChunk, Tag: s.transferID, Payload: payload})
 	return err
 }
