@@ -25,7 +25,8 @@ type refresh struct {
 	// outcome and conflict are those of the previous attempt.
 	outcome  Outcome
 	conflict *korvelv1.Conflict
-	// startTime and isDelegated describe the running attempt.
+	// method, startTime and isDelegated describe the running attempt.
+	method      Method
 	startTime   time.Time
 	isDelegated bool
 }
@@ -36,8 +37,9 @@ func (l *leaf) getTransferEndTime() time.Time {
 }
 
 func (s *Scheduler) startAttempt(l *leaf) {
-	s.actions = append(s.actions, s.planAttempt(l))
-	s.running[l.ID], l.startTime, l.isDelegated = l, s.now, false
+	attempt := s.planAttempt(l)
+	s.actions = append(s.actions, attempt)
+	s.running[l.ID], l.method, l.startTime, l.isDelegated = l, attempt.Method, s.now, false
 	s.transferEndTime = getLater(s.transferEndTime, l.getTransferEndTime())
 	s.requestTimer(s.now.Add(slotTimeout))
 }
@@ -60,6 +62,9 @@ func (e AttemptEnded) applyTo(s *Scheduler) {
 	l := s.running[e.ID]
 	if l == nil {
 		return
+	}
+	if l.method == MethodCommit && e.Group.State == StateLost {
+		s.pace.lockoutCount++
 	}
 	isRefreshed := !l.isStale(l.targetCount)
 	if l.isDelegated && (isRefreshed || e.Outcome == OutcomeNoCommitter) {

@@ -5,6 +5,8 @@ import "slices"
 const (
 	// maxCommitFailures is the number of errors after which a refresh stops using the local state.
 	maxCommitFailures = 2
+	// After maxLockouts replays have ended at a commit that the device cannot follow, it replays no more.
+	maxLockouts = 32
 	// membersPerReplayRecord scales the replay limit with the size of the tree that a resync needs.
 	membersPerReplayRecord = 8
 	// A larger group than maxUncontendedMembers replays even if a resync is smaller, because many of its
@@ -26,7 +28,8 @@ func (s *Scheduler) planAttempt(l *leaf) StartAttempt {
 		maxCiphertexts = s.pace.computeMaxCiphertexts(&l.Group, s.roundTrip, attempt.IsUrgent)
 	}
 	switch {
-	case l.failureCount >= maxCommitFailures || l.State == StateLost || l.outcome == OutcomeLargeBacklog:
+	case l.failureCount >= maxCommitFailures || l.State == StateLost,
+		l.outcome == OutcomeLargeBacklog || l.outcome == OutcomeLeafReplaced && !attempt.IsContended:
 		attempt.Method = MethodResync
 	case l.State == StateInvited && slices.Contains(s.revokedTags, l.CreatorTag):
 		// Joining at the creation would leave all that the revoked device did since then to replay.
@@ -85,6 +88,8 @@ func (s *Scheduler) planReplay(l *leaf, attempt *StartAttempt) {
 		attempt.FetchLimit = FetchLimitResponse
 	case l.ReceivedSequence < l.conflict.GetHeadSequence(), attempt.TargetSequence-l.ReceivedSequence > s.getMaxRecords(l):
 		// A conflict lacks records only after a resync, or if they exceed the service's replay limit.
+		attempt.Method = MethodResync
+	case s.pace.lockoutCount >= maxLockouts && !attempt.IsContended:
 		attempt.Method = MethodResync
 	case l.MemberCount > maxUncontendedMembers:
 		attempt.FetchLimit = FetchLimitReplay

@@ -36,6 +36,8 @@ type pace struct {
 	// lag is the time for which the device had unsent requests, minus timePerGroup for each group that
 	// it has sent or that a sibling has refreshed.
 	lag time.Duration
+	// lockoutCount counts the replays that have lost the state.
+	lockoutCount int
 	// failureBalances has, for each size class, the number of failed delegations minus that of successful ones.
 	failureBalances [sizeClassCount]int32
 }

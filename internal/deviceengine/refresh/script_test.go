@@ -224,7 +224,7 @@ func (d *fakeDevice) runGroupCommand(c command, index int) {
 		if c.HasArg("group-context") {
 			conflict.GroupContext = []byte{1}
 		}
-		group.State = StateActive
+		group.State = State(slices.Index(stateNames, getArgument(c, "state", "active")))
 		d.endAttempt(index, Outcome(slices.Index(outcomeNames, getArgument(c, "outcome", "conflict"))), conflict)
 	default:
 		c.Fatalf(c.t, "unknown command %q", c.Cmd)

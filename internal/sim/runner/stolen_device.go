@@ -119,6 +119,9 @@ func (r *revocation) awaitControlProbes(ctx context.Context, reportTime time.Tim
 		defer finishSending()
 		r.reportError("send control probes", r.sendControlProbes(ctx, finishFirst))
 	})
+	if r.worker.hasRestore() { // It may lose the first probe, and one that follows the report is no control.
+		<-sending.Done()
+	}
 	sleepUntil(sending, reportTime)
 	<-awaitingFirst.Done()
 }
