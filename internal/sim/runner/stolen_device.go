@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -166,6 +167,9 @@ func (r *revocation) sendControlProbe(ctx context.Context, group int) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.controlSequences[uint64(group)] = sequence
+	if sender.isStolen && errors.Is(err, deviceengine.ErrRevoked) {
+		return nil // The report waits for only one probe.
+	}
 	return err
 }
 
