@@ -12,8 +12,9 @@ const usersPerSiblingWorker = 8
 // maxRoundingFraction bounds the change of an organization's share when a boundary moves to that of a worker.
 const maxRoundingFraction = 0.125
 
-// maxMeanConnections keeps a worker below a limit of 20,000 open files, even after such a change.
-const maxMeanConnections = 15_000
+// maxMeanConnections is what a worker on 8 cores carries through its garbage collections. See
+// journal/load-generator.md.
+const maxMeanConnections = 11_000
 
 // Workers describes the workers of a run.
 type Workers struct {
