@@ -60,3 +60,12 @@ func TestDerivedOfflineOwnerFollowsAllItsGroups(t *testing.T) {
 		"groups = 5", "groups = 25", "commits_per_second = 4", "commits_per_second = 10", "remove = 1", "remove = 20")
 	runForReport(t, "run", path, "--derive-population", "--seed=4")
 }
+
+// Only a derived group has other members than its creator in epoch 0.
+func TestMalformedCommitInEpochZeroIsRepairedByOneMember(t *testing.T) {
+	r := readReport(t, "run", "testdata/first-commit-malformed.toml", "--derive-population")
+	// Each resync reads a GroupInfo, and about 25 members are online.
+	if count := r.Traffic.RequestCounts["GetGroupInfo"]; count >= 20 {
+		t.Errorf("the devices read %d GroupInfos, expected fewer than 20", count)
+	}
+}

@@ -264,7 +264,7 @@ func (g *group) activateState(ctx context.Context, mayAwaitRepair bool) error {
 			}
 			// Only a later malformed commit is a reason to wait again.
 			current := g.getView()
-			mayAwaitRepair = !current.awaitsRepair() || current.lockoutEpoch > view.lockoutEpoch
+			mayAwaitRepair = !current.awaitsRepair() || current.hasLockout && current.lockoutEpoch > view.lockoutEpoch
 			continue
 		} else if view.status == statusActive {
 			return nil

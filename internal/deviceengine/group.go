@@ -59,6 +59,7 @@ const (
 // progress is the device's position in a group's log.
 type progress struct {
 	status      groupStatus
+	hasLockout  bool
 	memberCount uint32
 	// sequence is the last record that was applied or reported as a gap.
 	sequence uint64
@@ -70,7 +71,7 @@ type progress struct {
 	// or replaces a wrong GroupInfo.
 	// updateTime is when the leaf is updated. Both are Unix milliseconds of the service, and zero if not set.
 	repairTime, updateTime int64
-	// lockoutEpoch, if not zero, is the epoch whose leaves a malformed commit may have locked out.
+	// With hasLockout, lockoutEpoch is the epoch whose leaves a malformed commit may have locked out.
 	lockoutEpoch uint64
 	// joinSequence is the record after which the device has verified every commit. It is zero from the creation.
 	joinSequence uint64
@@ -145,7 +146,7 @@ func (v groupView) needsRemoval() bool {
 }
 
 func (v groupView) isLockedOut() bool {
-	return v.status == statusLost && v.lockoutEpoch != 0
+	return v.status == statusLost && v.hasLockout
 }
 
 func (v groupView) awaitsRepair() bool {

@@ -164,10 +164,14 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 }
 
 func encodeProgress(id GroupID, p progress) store.Change {
+	var lockoutEpoch *uint64
+	if p.hasLockout {
+		lockoutEpoch = &p.lockoutEpoch
+	}
 	return encodeChange(progressPrefix+id.String(), &storepb.Progress{
 		Status: uint32(p.status), Sequence: p.sequence, Epoch: p.epoch, RevocationCount: p.revocationCount,
 		CredentialEpoch: p.credentialEpoch, RepairUnixMs: p.repairTime, UpdateUnixMs: p.updateTime, MemberCount: p.memberCount,
-		LockoutEpoch: p.lockoutEpoch, JoinSequence: &p.joinSequence, LastEpochs: []byte(p.lastEpochs),
+		LockoutEpoch: lockoutEpoch, JoinSequence: &p.joinSequence, LastEpochs: []byte(p.lastEpochs),
 	})
 }
 
@@ -177,8 +181,9 @@ func decodeProgress(value []byte) (progress, error) {
 	return progress{
 		status: groupStatus(stored.Status), sequence: stored.Sequence, epoch: stored.Epoch, revocationCount: stored.RevocationCount,
 		credentialEpoch: stored.CredentialEpoch, repairTime: stored.RepairUnixMs, updateTime: stored.UpdateUnixMs, memberCount: stored.MemberCount,
-		lockoutEpoch: stored.LockoutEpoch, joinSequence: *cmp.Or(stored.JoinSequence, &stored.Sequence),
-		lastEpochs: string(stored.LastEpochs),
+		lockoutEpoch: stored.GetLockoutEpoch(), hasLockout: stored.LockoutEpoch != nil,
+		joinSequence: *cmp.Or(stored.JoinSequence, &stored.Sequence),
+		lastEpochs:   string(stored.LastEpochs),
 	}, err
 }
 

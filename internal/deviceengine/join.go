@@ -290,7 +290,7 @@ func (t *transaction) adoptJoin(joined *joinedState) error {
 	} else {
 		t.reportGap(min(joined.previousMemberSequence, joined.sequence-1))
 	}
-	t.sequence, t.lockoutEpoch, t.lastEpochs = joined.sequence, 0, ""
+	t.sequence, t.hasLockout, t.lastEpochs = joined.sequence, false, ""
 	if joined.Group.Epoch() > 0 {
 		t.joinSequence = joined.sequence
 	}

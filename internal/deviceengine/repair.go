@@ -41,7 +41,7 @@ func (t *transaction) applyMalformedCommit(record *korvelv1.Record, cause error)
 		t.dropState(statusLost, maxSiblingResyncDelay)
 	case isSecretDefect(cause):
 		t.dropState(statusLost, t.scaleByMembers(repairDelayPerMember))
-		t.lockoutEpoch = record.Epoch
+		t.lockoutEpoch, t.hasLockout = record.Epoch, true
 		if len(record.Proposals) > 0 { // Their proposers are locked out too, with their new leaves.
 			t.lockoutEpoch++
 		}
@@ -74,7 +74,7 @@ func (e *malformedWelcomeError) Unwrap() error { return e.error }
 // end, so a device that has already repaired the group only resyncs.
 func (t *transaction) recordMalformedWelcome(cause error) {
 	if malformed, found := errors.AsType[*malformedWelcomeError](cause); found && !t.group.getView().hasRepaired {
-		t.lockoutEpoch = malformed.epoch
+		t.lockoutEpoch, t.hasLockout = malformed.epoch, true
 	}
 }
 

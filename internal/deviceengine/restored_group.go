@@ -74,7 +74,8 @@ func (t *transaction) applyRestore(record *korvelv1.Record, restore *korvelv1.Re
 	t.reportGap(record.Sequence - 1)
 	if !isSameHistory || t.epoch != record.Epoch {
 		t.dropState(statusLost, t.scaleByMembers(repairDelayPerMember))
-		t.epoch, t.lockoutEpoch, t.revocationCount = record.Epoch, record.Epoch, 0
+		t.epoch, t.revocationCount = record.Epoch, 0
+		t.lockoutEpoch, t.hasLockout = record.Epoch, record.Epoch > 0
 		return
 	}
 	// With repairTime set, the device commits before it sends, so it uses no key of a sibling's lost message.
@@ -94,7 +95,7 @@ func (t *transaction) enterIncarnation(previous progress) {
 		if t.status == statusActive {
 			t.dropState(statusLost, 0)
 		}
-		t.epoch, t.lockoutEpoch, t.revocationCount = 0, 0, 0
+		t.epoch, t.hasLockout, t.revocationCount = 0, false, 0
 	}
 	if previous.status == statusNew {
 		return

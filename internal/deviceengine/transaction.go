@@ -164,7 +164,7 @@ func (t *transaction) dropState(status groupStatus, maxDelay time.Duration) {
 	delay := backoff.DrawJitter(maxDelay) + backoff.ComputeDelay(2*int(g.lossCount)-1, maxResyncBackoff)
 	g.mutex.Unlock()
 	t.groupState, t.lastEpochs = groupState{tree: t.tree}, ""
-	t.status, t.repairTime, t.updateTime, t.lockoutEpoch = status, t.computeDueTime(delay), 0, 0
+	t.status, t.repairTime, t.updateTime, t.hasLockout = status, t.computeDueTime(delay), 0, false
 }
 
 func (t *transaction) scaleByMembers(delay time.Duration) time.Duration {

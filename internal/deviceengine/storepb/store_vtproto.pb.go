@@ -222,7 +222,10 @@ func (m *Progress) CloneVT() *Progress {
 	r.RepairUnixMs = m.RepairUnixMs
 	r.UpdateUnixMs = m.UpdateUnixMs
 	r.MemberCount = m.MemberCount
-	r.LockoutEpoch = m.LockoutEpoch
+	if rhs := m.LockoutEpoch; rhs != nil {
+		tmpVal := *rhs
+		r.LockoutEpoch = &tmpVal
+	}
 	if rhs := m.JoinSequence; rhs != nil {
 		tmpVal := *rhs
 		r.JoinSequence = &tmpVal
@@ -935,8 +938,8 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.LockoutEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockoutEpoch))
+	if m.LockoutEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LockoutEpoch))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -1703,8 +1706,8 @@ func (m *Progress) SizeVT() (n int) {
 	if m.MemberCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberCount))
 	}
-	if m.LockoutEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockoutEpoch))
+	if m.LockoutEpoch != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LockoutEpoch))
 	}
 	if m.JoinSequence != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.JoinSequence))
@@ -3320,7 +3323,7 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LockoutEpoch", wireType)
 			}
-			m.LockoutEpoch = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3330,11 +3333,12 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LockoutEpoch |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.LockoutEpoch = &v
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field JoinSequence", wireType)
