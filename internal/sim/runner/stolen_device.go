@@ -118,7 +118,10 @@ func (r *revocation) awaitControlProbes(ctx context.Context, reportTime time.Tim
 	awaitingFirst, finishFirst := context.WithCancel(sending)
 	tasks.Go(func() {
 		defer finishSending()
-		r.reportError("send control probes", r.sendControlProbes(ctx, finishFirst))
+		// Only the report, which follows the first probe, can revoke the sender of the others.
+		if err := r.sendControlProbes(ctx, finishFirst); !errors.Is(err, deviceengine.ErrRevoked) {
+			r.reportError("send control probes", err)
+		}
 	})
 	if r.worker.hasRestore() { // It may lose the first probe, and one that follows the report is no control.
 		<-sending.Done()
