@@ -60,7 +60,8 @@ func (c *connector) maintainConnection() {
 		if c.failureCount >= len(c.nodes.addresses) {
 			waitBeforeRetry(c.client.ctx, nil, c.failureCount/len(c.nodes.addresses))
 		}
-		if c.failureCount > len(c.nodes.addresses) {
+		// Homes that are busy with the other clients of a lost zone get two rounds, unless they cannot be dialled.
+		if c.failureCount > 2*len(c.nodes.addresses) || c.nodes.failedDialCount > len(c.nodes.addresses) {
 			c.nodes.includeOtherNodes()
 		}
 	}

@@ -18,6 +18,8 @@ type dialer struct {
 	// addresses are only the user's homes while otherAddresses has the remaining nodes.
 	addresses, otherAddresses []string
 	nextIndex                 int
+	// failedDialCount counts the TCP dials since the last that succeeded.
+	failedDialCount int
 	// preferredAddress is the first that is dialled.
 	preferredAddress string
 }
@@ -73,6 +75,10 @@ func (d *dialer) dialNextNode(ctx context.Context) dialResult {
 		case result := <-results:
 			if pendingCount--; result.err == nil || pendingCount == 0 {
 				d.nextIndex = (slices.Index(d.addresses, result.address) + 1) % len(d.addresses)
+				d.failedDialCount += startedCount
+				if result.err == nil {
+					d.failedDialCount = 0
+				}
 				go closeLateSockets(results, pendingCount)
 				return result
 			}
