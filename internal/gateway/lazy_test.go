@@ -27,6 +27,7 @@ func refreshAllGroups(t *testing.T, b *backend, g *Gateway) (sessions []*testSes
 	}
 	time.Sleep(5 * time.Second)
 	b.appendRecord(ids[len(ids)-1], nil, nil, nil)
+	b.appendRecord(ids[len(ids)-1], nil, nil, nil)
 	for _, id := range ids[:len(ids)-3] {
 		b.appendRefresh(id, users[0])
 	}
@@ -54,18 +55,18 @@ func TestRefreshesOfQuietGroupsArePushedLaterAndOnce(t *testing.T) {
 		sessions, ids := refreshAllGroups(t, b, g)
 		author, member := sessions[0], sessions[1]
 		time.Sleep(2 * time.Second)
-		if count := len(author.getPushes().sequences); count != lazyGroupCount+1 {
-			t.Errorf("the author has %d records, expected %d", count, lazyGroupCount+1)
+		if count := len(author.getPushes().sequences); count != lazyGroupCount+2 {
+			t.Errorf("the author has %d records, expected %d", count, lazyGroupCount+2)
 		}
-		if sequences := member.getPushes().sequences; len(sequences) > lazyGroupCount/10 || !slices.Contains(sequences, 3) {
+		if sequences := member.getPushes().sequences; len(sequences) > lazyGroupCount/10 || !slices.Contains(sequences, 4) {
 			t.Errorf("a member has the records %v, expected the active group's commit and at most a tenth of all", sequences)
 		}
 		member.expectPromptRecords(func() { b.appendRecord(ids[len(ids)-2], nil, nil, nil) }, 2, 3)
 		member.expectPromptRecords(func() { b.appendRecord(ids[len(ids)-3], nil, nil, []string{member.user}) }, 2, 3)
 		time.Sleep(25 * time.Second)
 		for _, s := range sessions {
-			if count := len(s.getPushes().sequences); count != lazyGroupCount+3 {
-				t.Errorf("%s has %d records, expected %d", s.user, count, lazyGroupCount+3)
+			if count := len(s.getPushes().sequences); count != lazyGroupCount+4 {
+				t.Errorf("%s has %d records, expected %d", s.user, count, lazyGroupCount+4)
 			}
 		}
 		expectMetric(t, g, "notifications_total", 0)
@@ -79,8 +80,8 @@ func TestHeldCommitsArePushedToAReporterBeforeTheRevocationIsRecorded(t *testing
 		reporter, request := sessions[1], &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{}}
 		reporter.expectCode(&korvelv1.Request{Body: request}, codeSuccess)
 		time.Sleep(flushInterval)
-		if count := len(reporter.getPushes().sequences); count != lazyGroupCount+1 {
-			t.Errorf("the reporter has %d records, expected %d", count, lazyGroupCount+1)
+		if count := len(reporter.getPushes().sequences); count != lazyGroupCount+2 {
+			t.Errorf("the reporter has %d records, expected %d", count, lazyGroupCount+2)
 		}
 	})
 }
@@ -91,8 +92,8 @@ func TestHeldCommitsArePushedAtOnceToARefreshingUser(t *testing.T) {
 		s, update := sessions[1], &korvelv1.AccountUpdate{RevocationCount: 1, Revocations: []*korvelv1.RevocationStatus{{}}}
 		b.publisher.PublishAccountUpdate(servicepb.LocateAccount(testLayout, s.user), s.user, update)
 		time.Sleep(flushInterval)
-		if count := len(s.getPushes().sequences); count != lazyGroupCount+1 {
-			t.Errorf("the refreshing user has %d records, expected %d", count, lazyGroupCount+1)
+		if count := len(s.getPushes().sequences); count != lazyGroupCount+2 {
+			t.Errorf("the refreshing user has %d records, expected %d", count, lazyGroupCount+2)
 		}
 	})
 }
@@ -129,7 +130,7 @@ func TestFullLinkHoldsCommitsUntilTheirGroupIsUsed(t *testing.T) {
 		sessions, ids := refreshAllGroups(t, b, g)
 		member := sessions[1]
 		time.Sleep(35 * time.Second) // The record cache has expired them.
-		if sequences := member.getPushes().sequences; !slices.Equal(sequences, []uint64{2, 3}) {
+		if sequences := member.getPushes().sequences; !slices.Equal(sequences, []uint64{2, 3, 4}) {
 			t.Errorf("a member has the records %v, expected only those of the active group", sequences)
 		}
 		member.expectPromptRecords(func() { b.appendRecord(ids[0], nil, nil, nil) }, 2, 3)
@@ -139,8 +140,8 @@ func TestFullLinkHoldsCommitsUntilTheirGroupIsUsed(t *testing.T) {
 			t.Errorf("a member has %d records after 400 ms, expected a gradual release", count)
 		}
 		time.Sleep(2 * time.Second)
-		if count := len(member.getPushes().sequences); count != lazyGroupCount+2 {
-			t.Errorf("a member has %d records once the link is idle, expected %d", count, lazyGroupCount+2)
+		if count := len(member.getPushes().sequences); count != lazyGroupCount+3 {
+			t.Errorf("a member has %d records once the link is idle, expected %d", count, lazyGroupCount+3)
 		}
 		expectMetric(t, g, "record_reads_total", 0)
 	})
@@ -154,7 +155,7 @@ func TestResumedDeviceIsNotPushedTheHeldCommitsThatItHas(t *testing.T) {
 		for _, id := range ids[:len(ids)-1] {
 			summary.AddCursor(id, 2)
 		}
-		summary.AddCursor(ids[len(ids)-1], 3)
+		summary.AddCursor(ids[len(ids)-1], 4)
 		request := &korvelv1.Request_Subscribe{Subscribe: &korvelv1.SubscribeRequest{Summary: summary}}
 		resumed.expectChangedGroups(resumed.sendRequest(&korvelv1.Request{Body: request}))
 		resumed.expectPromptRecords(func() { b.appendRecord(ids[len(ids)-2], nil, nil, nil) }, 3)

@@ -32,6 +32,8 @@ type group struct {
 	slot           uint32
 	queryCount     uint32
 	tableIndex     uint32
+	// isBurst reports that the last record followed another within activeDuration.
+	isBurst bool
 	// isHeld reports an entry in lazyCommits.held.
 	isHeld bool
 	// isHeaderOnly reports that no member is online.

@@ -13,7 +13,7 @@ import (
 
 // The reasons for these values are in journal/lazy-commits.md.
 const (
-	// A group is active for activeDuration after a record.
+	// A group is active for activeDuration after two records that are at most as far apart.
 	activeDuration = 2 * time.Second
 	// A held commit is due at a random time in this range, which spreads a revocation's pushes.
 	minHoldDuration, maxHoldDuration = 3 * time.Second, 25 * time.Second
@@ -83,7 +83,7 @@ func (l *lazyCommits) forgetGroup(g *group) {
 }
 
 func (h *Hub) shouldHoldCommit(g *group, event *servicepb.StreamEvent, now time.Duration) bool {
-	if event.DeferrableAuthor == "" || now-g.lastRecordTime < activeDuration {
+	if event.DeferrableAuthor == "" || g.isBurst && now-g.lastRecordTime < activeDuration {
 		return false
 	} else if g.isHeld {
 		return len(h.lazy.held[g].updates) < maxHeldCount

@@ -82,7 +82,7 @@ func (h *Hub) routeRecord(g *group, event *servicepb.StreamEvent, index int, now
 	}
 	h.lazy.routedBytes += int64(next.estimatePushBytes()) * int64(len(h.stagedQueues))
 	h.pushToStaged(now, next)
-	g.head, g.lastRecordTime = next.head, now
+	g.head, g.lastRecordTime, g.isBurst = next.head, now, now-g.lastRecordTime < activeDuration
 }
 
 // stageUser makes the subscribers of u recipients of the next pushToStaged. Staging lets the sessions
