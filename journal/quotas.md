@@ -9,7 +9,7 @@ last-resort KeyPackages stretched a phone's revocation to 282 s, which is 0.7 ms
 
 A token bucket gives a thief two quotas in a day: a full bucket and the refill. 10,000 memberships let a user fill the
 largest group at once. 20,000 cost the phone 14 s at the rate above. Groups without members cost it round trips instead,
-so a creation counts as 10, which allows 2,000 of them. The target's mean user sends under 2 MB a day, and 256 MiB is over 100 times that.
+and up to 4 KB of padding each. So a creation counts as 20 (at first 10), which allows 1,000 of them. The target's mean user sends under 2 MB a day, and 256 MiB is over 100 times that.
 
 ## Where to count
 
@@ -29,7 +29,7 @@ applied, and a final refusal would say that it was not.
 The daily quota alone lets one user fill another's slots in 36 days. A count for each inviter would add a row to every join, so
 an account attributes only the slots beyond 4,096. A leave frees the slot but keeps the leaf in the index, since the leaf still needs its refresh.
 
-## Measurements
+## First measurements
 
 `go test ./internal/e2e -run none -bench AfterFlood -benchtime 1x`. The time runs from starting the phone's process until done. The
 phone has 2 cores, portable cryptography, 8 Mbit/s and a 120 ms round trip. No other member is online, so nothing is delegated. The thief spends 20,000
@@ -49,11 +49,48 @@ for 3,000 groups, because the organization of `phones.toml` has few large groups
 the first sizes, 3,000 groups and the flood of 2,000 took **102 s**. Their commits alone are about 47 MB, or 47 s of that link, so such a user needs delegation to meet P3.
 
 The flood adds 9 to 14 s with 150 groups and about 30 s with 3,000. The likely difference is the bytes: one maximal message makes a group cheaper to
-resync than to replay, and the quota reaches 2,000 groups. Lower the byte quota first if the margin must grow.
+resync than to replay, and the quota reaches 2,000 groups.
 
 With a real file system filled to its reserve by 918 maximal messages, a revocation of 20 groups was done in 35 ms, and messages
 were accepted again once space had been freed.
 
-## Remaining gap
+## Tree patches
 
-A user can keep their own revocation pending, and commits are not charged as bytes during one. Only the disk reserve bounds that. A thief cannot start one.
+Those floods were not the worst, and the byte quota was the wrong suspect. One commit in each group forces a resync too, and the
+188,000 leaves of 3,000 blank trees are 53 MB after compression. Three of the shapes below broke P3.
+
+| Option | Verdict |
+|---|---|
+| Charge a commit by the size of its group | To bound the download it would allow 8 commits a day in a group of 5,000 (calculated) |
+| Send only the leaves' encryption keys | 6 MB, but the device could not check them against the tree hash |
+| Send only the subtrees that have changed | A thief can replace every leaf at no charge, or cause a repair that does |
+| Cache credentials across groups | Halves the bytes at best, and only if the groups overlap |
+| Compress with the device's last tree as a Zstandard dictionary | Chosen. An unchanged leaf costs under 1 byte, and a replaced one about 130 instead of 280. A device keeps that tree when it loses its state |
+
+A patch costs the service 0.2 ms for 60 leaves, 1.7 ms for 500 and 6 ms for 2,000. The fastest level misses most matches in a
+dictionary of 400 KB, so the level grows with the size.
+
+Seconds until done with 3,000 real groups, on 8-core machines. Each figure is one run. The thief also spends all memberships.
+The last column includes other changes to the scheduler and to conflicts.
+
+| In each real group | Before | With patches | With the three fixes below |
+|---|---|---|---|
+| Nothing, and no new groups | 18.5 | | 22.1 |
+| 160 KiB of messages | 55.5 | 35.5 | 28.4 |
+| Messages just below the size of the pruned tree | 76.2 | 50.7 | 23.2 |
+| Messages just below the new limit of a replay | | 36.6 | 25.6 |
+| A resync, and messages that fit in a conflict | | | 24.8 |
+| A hijacked leaf that the phone has seen | 76.2 | 25.4 | 27.6 |
+| A hijacked leaf and a GroupInfo, each with 1,600 bytes of padding | | 42.7 and 54.8 | 32.1 and 32.5 |
+| Every other member's leaf replaced | 64.0 | 36.3 | 40.6 |
+| Both of the last two | | 86.3 | 46.0 |
+
+- Hundreds of delegations failed at once, and each conflict carried up to 32 KiB and 256 bytes a member of a backlog that the phone
+  then discarded. It now carries a whole backlog of about a resync's size, or nothing. That took the last row to 45.3 s.
+- A phone that had learnt from a conflict that its leaf was replaced still fetched the backlog, 19 MB in all.
+- Where it had not, it would replay every group up to the hijacking commit. It now resyncs after 32 such replays. This and the
+  previous fix were measured only together.
+
+The last row downloads 42 MB, so it is at the limit of the link. A replaced leaf whose user has a new credential costs the
+full 280 bytes. If that held for all 188,000, the download alone would exceed 60 s. Credentials change about monthly, and a thief cannot
+change a colleague's.

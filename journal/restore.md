@@ -67,7 +67,7 @@ Three nodes, with four shards, on one shared machine whose load average was 50 o
 | `workloads/restore.toml` (741 devices, 4,228 memberships): from killing the nodes to serving, with 1 s of downtime | 1.7-2.0 s |
 | The same with 3,000 users (4,253 devices online, 60,243 memberships), with a saturated load generator | 4.0 and 3.4 s. No call failed, and the slowest send took 9.3 s |
 
-`resume` reads every membership, so its time should grow with their number. It has not run on separate machines.
+`resume` reads every membership, so its time should grow with their number.
 
 ## Defects found on the way
 
@@ -127,7 +127,15 @@ during the restores, four more revocations around the first restore, and a kill,
 | 1 | The restore lost a rejoin while the device read its eviction. The service refused the deposits, and the device took that as final | A refusal for lack of membership ends the join instead of causing a gap |
 | 5 | The simulator's stolen copy decrypted no control probe. Its original had made the inner commit that follows a restore, which a copy cannot follow | The simulator copies again and repeats the probe. It keeps the keys of both copies |
 
-The next 45 runs, with new seeds, had no violation and no failed call.
+The next 45 runs, with new seeds, had no violation and no failed call. A later change let the report follow the first control probe instead
+of the last. A restore then sometimes lost that probe, so a run with a restore waits for all again.
+
+## On separate machines
+
+600 users sent 200 messages a second to three 2-core nodes. A backup of 48 MB took 0.9 s. All three were killed, and three other
+machines restored it and resumed from the copy of `backup ledger --follow`. They served after 2.8 and 1.8 s in two runs, no call
+failed, and latency was normal 15 s later. The first run broke P9: a removal 220 ms before the kill was not in the copy, and
+the simulator's devices have no store, so none repeated it. A device without a store now keeps the removals in memory.
 
 ## Planted bugs
 
