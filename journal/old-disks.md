@@ -69,3 +69,20 @@ writes. A power loss of all nodes a minute later left its `format.json`, two log
 tables empty: it had synced only the files that it wrote itself. It could not start, and 8 shards waited
 for it (I8). Every earlier test had restored a disk that was already durable. A node now syncs the log,
 the state and their directories when it starts (`TestRestoredDirectoriesSurvivePowerLoss`).
+
+Segments were left to the first scrub, which synced only those that the flushed state listed. With `segment_age` at 10 s, 24 that the log added were empty
+after the power loss, and were copied again. The scrubber now first syncs the whole directory.
+
+## Replicas that were replaced needlessly
+
+In `fault-test.md` a lockout took 31 s although no outage lasted over 9 s. The guesses were reconnect backoff and lease recovery. But four shards had no
+leader for the whole partition of a zone: they had two voters, and a snapshot for the third was crossing a full link.
+
+| Fault | Fix |
+|---|---|
+| Verification accepts an old disk under a later term. A heartbeat of the leader that this deposes then showed entries that the disk lacks, and marked it stale. That hit 4 of 13 replicas | A heartbeat of an earlier term proves nothing |
+| An unverified replica accepts replacement after 100 heartbeats, meant as 10 s. Each round of reads sends one too, so six intact replicas were deleted about 1 s after a reboot | Count ticks |
+
+The next stall came from the lanes. A lagging follower's appends use the bulk lane, and had to leave it before any could use the replication lane. With 4 MiB
+for each shard at a tenth of a full link, four shards committed nothing for 10 to 18 s after their other follower was cut off. That cause is inferred from the code and
+the rates. Now little is queued there, and it is sent again in the replication lane once the quorum needs it.

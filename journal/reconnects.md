@@ -107,6 +107,32 @@ its start, and no call failed (one run).
 I did not build redirection by the nodes. It would also serve clients behind one load balancer address and could relieve a slow machine, but it needs every node to know
 the others' load, and moving clients away from a slow node caused the collapse described first.
 
+## A lockout while a node or zone is lost
+
+A cold phone took 3.2 s in `zone-loss.toml`. The guess was a dial to a dead address, but the partition had begun 0.5 s after the report, in the
+middle of the handshake. Only a node that sent nothing at all was skipped, so the phone waited for the whole read timeout.
+
+**Floors.** A silent leader is replaced after 0.6 to 1.1 s, and a client leaves a silent node after 1 s. Both run at once. A lockout
+also waits for the lost gateway's lease: 2.1 s from the fault, which may come 0.8 s after the report of a cold phone. That is 2.9 s.
+
+| Change | Its own effect |
+|---|---|
+| A handshake that stalls is abandoned after 0.8 s and two round trips | Saves about 1 s in that case, by calculation |
+| A new leader counts inherited leases from before its election (`leases.md`) | Saves the election, by calculation |
+| A client whose node is silent tries every other node, not only the next | With a second node down, the probe had waited 2.2 s instead of 1 s |
+
+`failover-small.toml`, one run of each build on each of seven 4-core machines, in alternating order. They were 80 to 95% busy. The later build has other changes too.
+
+| | e4f1990 | 84fedd9 |
+|---|---|---|
+| Zone partitions with a lockout over 3 s, of 21; slowest | 10; 4.2 s | 0; 2.9 s |
+| Faults of one node with such a lockout, of 28; slowest | 4; 3.6 s | 1; 3.03 s |
+| Probe's worst delivery p99 after a kill; a pause or partition of a node | 0.18 s; 1.4 s | 0.12 s; 1.5 s |
+| The same for a zone | 2.4 s | 2.6 s |
+
+A delayed message is sent at the start of the fault, so those figures are also the times until latency is normal. They did not improve. The local proxies accept
+a connection to a lost node, so each one that a client tries costs 0.4 s. A shorter lease would leave more slack for the lockout, but would lapse in elections.
+
 ## Open
 
 - A machine that its ordinary traffic saturates still delays all its shards while a zone is lost. Only headroom prevents that.

@@ -128,7 +128,7 @@ has a proposal outstanding, or an eviction is due) waited for the same mutex, ev
 in seconds 73, 112 and 122, yet sends kept timing out until after second 160.
 
 Now one accepted leaf ends every `UpdateLeaf` call that began before its keys were derived, and a commit that becomes obsolete stops waiting for the mutex.
-`TestConcurrentLeafUpdatesOfADeviceShareCommits` (40 epochs for 40 calls before) and `TestObsoleteCommitStopsWaitingForTheMutex` keep the cases.
+`TestConcurrentLeafUpdatesOfADeviceShareCommits` (40 epochs for 40 calls before) and `TestObsoleteCommitStopsWaitingForItsTurn` keep the cases.
 
 Neither of two local runs isolates the timeouts. Both had 400 users, that group, a revocation every 1.8 s and three pauses of the group's quorum. One run of each:
 
