@@ -36,7 +36,7 @@ portable cryptography, 120 ms and 8 Mbit/s. Three alternating runs on a machine 
 About 650 ms of each is the cold start, until the report is acknowledged.
 
 Delegation did not help a reduced `recall.toml` with 60 users in 40 groups each: 2.5 s by commit and 2.8 s delegated, in one run each with a saturated load
-generator. The committer's round trips are pure cost for a sibling with few groups. [push-bytes.md](push-bytes.md) has the growth of later commits.
+generator. The committer's round trips are pure cost for a sibling with few groups. [recall.md](recall.md) has what did help, and [push-bytes.md](push-bytes.md) the growth of later commits.
 
 ## Repair
 
