@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 
@@ -127,7 +128,7 @@ func (s *SQLite) initialize() error {
 	if err := s.database.QueryRow("SELECT value FROM key_check").Scan(&keyCheck); err != nil {
 		return err
 	}
-	if _, err := s.decryptValue(keyCheckLabel, keyCheck); err != nil {
+	if _, err := s.decryptValue(nil, keyCheckLabel, keyCheck); err != nil {
 		return ErrWrongKey
 	}
 	var getErr, setErr, deleteErr error
@@ -144,24 +145,39 @@ func (s *SQLite) encryptValue(key string, value []byte) []byte {
 	return s.aead.Seal(nonce, nonce, value, []byte(key))
 }
 
-func (s *SQLite) decryptValue(key string, sealed []byte) ([]byte, error) {
+// decryptValue appends the plaintext of sealed to destination. The result is not nil.
+func (s *SQLite) decryptValue(destination []byte, key string, sealed []byte) ([]byte, error) {
 	if size := s.aead.NonceSize(); len(sealed) >= size {
-		if value, err := s.aead.Open(sealed[size:size], sealed[:size], sealed[size:], []byte(key)); err == nil {
+		destination = slices.Grow(destination, 1)
+		if value, err := s.aead.Open(destination, sealed[:size], sealed[size:], []byte(key)); err == nil {
 			return value, nil
 		}
 	}
-	return nil, fmt.Errorf("store: the value of key %q is corrupt", key)
+	return nil, fmt.Errorf("the value of key %q is corrupt", key)
+}
+
+// blobScanner receives a column without the copy that package sql makes for a []byte.
+type blobScanner func([]byte) error
+
+// Scan implements sql.Scanner.
+func (scan blobScanner) Scan(column any) error {
+	blob, _ := column.([]byte)
+	return scan(blob)
 }
 
 // Get implements Store.
-func (s *SQLite) Get(key string) ([]byte, error) {
-	var sealed []byte
-	if err := s.getStatement.QueryRow([]byte(key)).Scan(&sealed); errors.Is(err, sql.ErrNoRows) {
-		return nil, nil
-	} else if err != nil {
+func (s *SQLite) Get(key string) ([]byte, error) { return s.AppendValue(nil, key) }
+
+// AppendValue implements ValueAppender.
+func (s *SQLite) AppendValue(destination []byte, key string) (result []byte, err error) {
+	err = s.getStatement.QueryRow([]byte(key)).Scan(blobScanner(func(sealed []byte) (err error) {
+		result, err = s.decryptValue(destination, key, sealed)
+		return err
+	}))
+	if err != nil && !errors.Is(err, sql.ErrNoRows) {
 		return nil, fmt.Errorf("store: read key %q: %w", key, err)
 	}
-	return s.decryptValue(key, sealed)
+	return result, nil
 }
 
 // Scan implements Store.
@@ -188,7 +204,7 @@ func (s *SQLite) readEntries(prefix string) ([]Change, error) {
 		if !strings.HasPrefix(entry.Key, prefix) {
 			break
 		}
-		if entry.Value, err = s.decryptValue(entry.Key, entry.Value); err != nil {
+		if entry.Value, err = s.decryptValue(nil, entry.Key, entry.Value); err != nil {
 			return nil, err
 		}
 		entries = append(entries, entry)

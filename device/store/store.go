@@ -21,6 +21,12 @@ type Store interface {
 	Close() error
 }
 
+// ValueAppender is an optional interface of a Store, which lets a device reuse its buffers for large values.
+type ValueAppender interface {
+	// AppendValue appends what Get would return to destination. It returns nil if key is absent.
+	AppendValue(destination []byte, key string) ([]byte, error)
+}
+
 // Copy writes every entry of source to destination in one transaction.
 func Copy(destination, source Store) error {
 	var changes []Change

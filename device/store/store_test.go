@@ -64,6 +64,11 @@ func TestSQLiteMatchesMemory(t *testing.T) {
 		if expected, _ := memory.Get(key); !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("Get(%q) = %#v, expected %#v", key, actual, expected)
 		}
+		appended, err := file.AppendValue([]byte("prefix"), key)
+		requireNoError(t, err)
+		if (appended == nil) != (actual == nil) || appended != nil && string(appended) != "prefix"+string(actual) {
+			t.Fatalf("AppendValue(%q) = %#v, but Get returns %#v", key, appended, actual)
+		}
 		if actual, expected := listEntries(t, file, key), listEntries(t, memory, key); !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("Scan(%q) = %v, expected %v", key, actual, expected)
 		}

@@ -3,11 +3,8 @@ package deviceengine
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"math/bits"
 	"slices"
-	"sync"
-	"weak"
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/deviceengine/storepb"
@@ -44,38 +41,6 @@ func countChunks(snapshotBytes int64) int {
 	return int((snapshotBytes + chunkBytes - 1) / chunkBytes)
 }
 
-// chunkReader reads a group's snapshot. It caches chunks until the next garbage collection.
-type chunkReader struct {
-	group  *group
-	mutex  sync.Mutex
-	chunks []weak.Pointer[[]byte]
-}
-
-// ReadAt implements io.ReaderAt.
-func (r *chunkReader) ReadAt(output []byte, offset int64) (count int, err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for count < len(output) {
-		index, start := (int(offset)+count)/chunkBytes, (int(offset)+count)%chunkBytes
-		if index >= len(r.chunks) {
-			return count, io.EOF
-		}
-		chunk := r.chunks[index].Value()
-		if chunk == nil {
-			value, err := r.group.device.writer.Get(formatTreeKey(chunkPrefix, r.group.id, index))
-			if err != nil {
-				return count, err
-			}
-			chunk, r.chunks[index] = &value, weak.Make(&value)
-		}
-		if start >= len(*chunk) {
-			return count, io.EOF
-		}
-		count += copy(output[count:], (*chunk)[start:])
-	}
-	return count, nil
-}
-
 func (g *group) loadState() error {
 	value, err := g.device.writer.Get(statePrefix + g.id.String())
 	if err != nil {
@@ -109,7 +74,7 @@ func (g *group) loadState() error {
 
 // loadTree fills stored.versions and returns the newest tree.
 func (g *group) loadTree(stored *storedTree) (*mls.Tree, error) {
-	reader := &chunkReader{group: g, chunks: make([]weak.Pointer[[]byte], countChunks(stored.snapshotBytes))}
+	reader := &chunkReader{group: g, chunkCount: countChunks(stored.snapshotBytes)}
 	tree, err := mls.OpenTree(g.device.mlsConfig, reader, stored.snapshotBytes)
 	if err != nil {
 		return nil, err

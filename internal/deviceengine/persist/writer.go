@@ -221,6 +221,18 @@ func (w *Writer) Get(key string) ([]byte, error) {
 	return value, err
 }
 
+// AppendValue is Get into destination.
+func (w *Writer) AppendValue(destination []byte, key string) ([]byte, error) {
+	appender, canAppend := w.store.(store.ValueAppender)
+	if _, isQueued, err := w.getQueued(key); canAppend && !isQueued && err == nil {
+		if result, err := appender.AppendValue(destination, key); result != nil && err == nil {
+			return result, nil
+		}
+	}
+	value, err := w.Get(key) // It also reports the failures.
+	return append(destination, value...), err
+}
+
 // ScanKeys visits the keys with prefix that have reached the store, until visit returns an error.
 func (w *Writer) ScanKeys(prefix string, visit func(key string) error) error {
 	return w.store.Scan(prefix, func(key string, _ []byte) error { return visit(key) })
