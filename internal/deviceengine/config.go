@@ -105,6 +105,7 @@ func NewShared(cacheEntries int) *Shared {
 // SetSlotCount bounds the concurrent computations to count, or to one if count is lower, and returns
 // the previous bound. The default occupies every core during a backlog, which delays sends and the
 // network. A process that shares its cores should set less than GOMAXPROCS; see journal/one-machine.md.
+// Refreshes may exceed the bound by half.
 func (s *Shared) SetSlotCount(count int) (previous int) {
 	s.limiter.mutex.Lock()
 	defer s.limiter.mutex.Unlock()

@@ -59,6 +59,15 @@ func newCPULimiter(slotCount int) *cpuLimiter {
 	return &cpuLimiter{handoff: make(chan func()), slotCount: slotCount}
 }
 
+// countSlots returns how many jobs may be running when one of level starts. A refresh waits for the store and
+// for locks a third of its time, so one slot for each core would leave cores idle.
+func (l *cpuLimiter) countSlots(level priority) int {
+	if level >= priorityRefresh {
+		return l.slotCount + l.slotCount/2
+	}
+	return l.slotCount
+}
+
 // run calls work in a slot, at the priority of ctx. The caller must hold no state mutex, and work
 // must not wait for the network. work runs on the slot's goroutine, so callers keep small stacks.
 // If ctx ends while work is queued, run returns at once and work is never called.
@@ -86,7 +95,7 @@ func (l *cpuLimiter) run(ctx context.Context, work func() error) error {
 // submit is run for a caller that does not wait.
 func (l *cpuLimiter) submit(level priority, job func()) {
 	l.mutex.Lock()
-	if l.busySlotCount >= l.slotCount {
+	if l.busySlotCount >= l.countSlots(level) {
 		l.jobs[level] = append(l.jobs[level], job)
 		if level == priorityNormal {
 			l.callTimes = append(l.callTimes, time.Now())
@@ -133,7 +142,7 @@ func (l *cpuLimiter) takeJobs() []func() {
 		preferred = priorityHandshakes
 	}
 	for _, level := range [...]priority{priorityRetry, priorityRefresh, preferred, priorityNormal, priorityMessages, priorityHandshakes} {
-		if queue := l.jobs[level]; len(queue) > 0 && l.busySlotCount <= l.slotCount {
+		if queue := l.jobs[level]; len(queue) > 0 && l.busySlotCount <= l.countSlots(level) {
 			count := 1
 			if level < priorityRefresh {
 				count = min(1+len(queue)/backlogPerExtraJob, maxJobsPerTurn)

@@ -39,6 +39,30 @@ func TestLimiterOrdersQueuesWithoutStarvingAny(t *testing.T) {
 	}
 }
 
+func TestRefreshesUseHalfAsManySlotsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, release := newCPULimiter(4), make(chan struct{})
+		var startedCount atomic.Int32
+		for index, level := range []priority{priorityMessages, priorityRefresh} {
+			for range 10 {
+				limiter.submit(level, func() {
+					startedCount.Add(1)
+					<-release
+				})
+			}
+			synctest.Wait()
+			if expected := []int32{4, 6}[index]; startedCount.Load() != expected {
+				t.Errorf("%d jobs run after those of priority %d, expected %d", startedCount.Load(), level, expected)
+			}
+		}
+		close(release)
+		time.Sleep(2 * slotIdleTimeout)
+		if startedCount.Load() != 20 {
+			t.Errorf("%d jobs have run, expected 20", startedCount.Load())
+		}
+	})
+}
+
 func TestLowerSlotCountAppliesToQueuedJobs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const jobCount = 8
