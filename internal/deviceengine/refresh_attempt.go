@@ -39,14 +39,12 @@ func (r *refresher) startAttempt(action refresh.StartAttempt) {
 	ctx = transport.WithDequeueCallback(ctx, func() { r.handleEvent(refresh.RequestSent{ID: g.id}) })
 	if action.IsUrgent {
 		ctx = withRetryPriority(ctx)
+	} else if action.HasCPUPriority {
+		ctx = withPriority(ctx, priorityRetry)
 	}
 	c.spawn(func() {
 		result, err := (&refreshAttempt{action, g}).run(ctx)
 		r.endAttempt(c, g, result.conflict, err)
-		// The state cannot be unloaded until the commit is applied. followLog repeats a failure.
-		if result.accepted.Sequence != 0 && len(g.getApplicableRecords()) > 0 {
-			_ = g.applyQueue(withPriority(c.ctx, priorityRetry))
-		}
 		g.schedule()
 	})
 }
@@ -116,10 +114,19 @@ func (a *refreshAttempt) run(ctx context.Context) (result attemptResult, err err
 func (a *refreshAttempt) submitHandshake(ctx context.Context, generation generation) (attemptResult, error) {
 	g := a.group
 	var prepared *submission
+	// A state that is loaded only for the refresh is freed at once. The device then applies its commit like
+	// a sibling's, when no other refresh needs the CPU. See journal/sibling-cpu.md.
+	wasUnloaded := g.isUnloaded()
 	err := g.compute(ctx, func(t *transaction) (err error) {
 		prepared, err = a.prepareHandshake(t, generation)
+		if wasUnloaded {
+			t.pendingCommit = nil
+		}
 		return err
 	})
+	if wasUnloaded {
+		g.tryUnload(true)
+	}
 	if err != nil {
 		return attemptResult{}, err
 	}

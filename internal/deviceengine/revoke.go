@@ -78,6 +78,7 @@ func (a *account) submitRevocation(ctx context.Context, request *korvelv1.Revoke
 		return err
 	}
 	request.Sync = a.buildSyncRequest()
+	a.device.preloadStates()
 	response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: request}})
 	if err != nil {
 		return err

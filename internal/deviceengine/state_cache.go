@@ -9,6 +9,9 @@ import (
 // Those are most of a state's memory, and messages need little of them.
 const maxLoadedTrees = 16
 
+// maxPreloadedCiphertexts keeps preloadStates from loading a large blank tree.
+const maxPreloadedCiphertexts = 128
+
 // stateCache lists the groups whose state is in memory, oldest first.
 type stateCache struct {
 	mutex  sync.Mutex
@@ -71,4 +74,29 @@ func (g *group) tryUnload(staysListed bool) bool {
 	}
 	g.state, g.isCached = groupState{}, staysListed && g.isCached
 	return true
+}
+
+// isUnloaded reports that the state is only in the store.
+func (g *group) isUnloaded() bool {
+	g.stateMutex.Lock()
+	defer g.stateMutex.Unlock()
+	return g.device.writer != nil && g.state.mls == nil
+}
+
+// preloadStates starts loading what a commit needs in each group, if the cache can hold them all. It uses the
+// time in which a report is on its way.
+func (d *Device) preloadStates() {
+	groups, c := d.getGroups(), d.connection.Load()
+	if d.writer == nil || c == nil || len(groups) > d.config.MaxLoadedGroups {
+		return
+	}
+	c.spawn(func() {
+		for _, g := range groups {
+			// The refresh reports a failure.
+			_ = g.compute(withPriority(c.ctx, priorityHandshakes), func(t *transaction) error {
+				_, err := t.mls.Tree().CountPathCiphertexts(t.mls.OwnIndex(), maxPreloadedCiphertexts)
+				return err
+			})
+		}
+	})
 }

@@ -136,6 +136,25 @@ func TestBusyGroupStaysLoadedWhileOthersAreEvicted(t *testing.T) {
 	}
 }
 
+func TestOnlyTheStatesOfTheLatestCommitsStayLoaded(t *testing.T) {
+	h, disk := newHarness(t), &readCountingStore{Store: store.NewMemory()}
+	member, colleague := h.enrolUser(withStore(disk)), h.enrolUser()
+	groups := make([]deviceengine.GroupID, 20)
+	for index := range groups {
+		groups[index] = h.createGroup(member, colleague)
+		h.requireSuccess(member.UpdateLeaf(h.ctx, groups[index]))
+	}
+	member.Disconnect()
+	h.requireNoError(member.Acknowledge())
+	for index, expected := range map[int]int64{0: 1, len(groups) - 1: 0} {
+		disk.key.Store("state/" + groups[index].String())
+		h.requireSuccess(member.GetGroup(groups[index]))
+		if count := disk.readCount.Swap(0); count != expected {
+			t.Errorf("group %d was loaded %d times, expected %d", index, count, expected)
+		}
+	}
+}
+
 func TestDerivationEpochsAreDeletedAfterRevocations(t *testing.T) {
 	h := newHarness(t)
 	phone, member := h.enrolUser(func(config *deviceengine.Config) { config.SelfUpdateInterval = 200 * time.Millisecond }), h.enrolUser()

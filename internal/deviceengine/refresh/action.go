@@ -47,6 +47,8 @@ type StartAttempt struct {
 	IsUrgent bool
 	// IsContended means that other users probably refresh the group too, and a proposal should wait for theirs.
 	IsContended bool
+	// HasCPUPriority marks those of the first attempts that may delegate. They take longest to complete.
+	HasCPUPriority bool
 	// FailureCount is the number of consecutive errors, for which the attempt first backs off.
 	FailureCount int
 	// Conflict is that of the previous attempt.

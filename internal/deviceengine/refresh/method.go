@@ -25,7 +25,8 @@ func (s *Scheduler) planAttempt(l *leaf) StartAttempt {
 	}
 	maxCiphertexts := 0
 	if l.allowsDelegation() {
-		maxCiphertexts = s.pace.computeMaxCiphertexts(&l.Group, s.roundTrip, attempt.IsUrgent)
+		maxCiphertexts = s.computeMaxCiphertexts(&l.Group, attempt.IsUrgent)
+		attempt.HasCPUPriority = !s.pace.isMeasuring && maxCiphertexts > 0 && maxCiphertexts < int(l.MemberCount)
 	}
 	switch {
 	case l.failureCount >= maxCommitFailures || l.State == StateLost,

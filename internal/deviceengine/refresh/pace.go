@@ -7,10 +7,12 @@ import (
 
 // The constants of the choice between committing and delegating. See journal/refresh-scheduler.md.
 const (
-	// timePerGroup is the pace that the siblings together try to keep. Delegating every group is little faster.
-	timePerGroup = 180 * time.Microsecond
+	// timePerGroup is the pace that the siblings together try to keep. Committers achieve no more.
+	timePerGroup = 280 * time.Microsecond
 	// The limit on a commit's ciphertexts halves for each halvingLag by which they are behind that pace.
 	halvingLag = 32 * time.Millisecond
+	// A helper tolerates more lag, because it does not see the first sibling's delegations until they end.
+	helperLagAllowance = 300 * time.Millisecond
 	// On pace, the largest commits may take committerTime, which is what a delegation adds to a refresh.
 	// Up to largeCommitCount of them share it, on a link that carries ciphertextsPerRoundTrip (300 KB).
 	committerTime           = 100 * time.Millisecond
@@ -68,13 +70,16 @@ func (p *pace) expectsCommitter(group *Group) bool {
 }
 
 // computeMaxCiphertexts returns StartAttempt.MaxCiphertexts for group.
-func (p *pace) computeMaxCiphertexts(group *Group, roundTrip time.Duration, isUrgent bool) int {
+func (s *Scheduler) computeMaxCiphertexts(group *Group, isUrgent bool) int {
+	p, lag := &s.pace, s.pace.lag
 	if !p.expectsCommitter(group) {
 		return 0
+	} else if !s.IsResponsible() && lag > 0 {
+		lag = max(lag-helperLagAllowance, 0)
 	}
-	budget := ciphertextsPerRoundTrip * committerTime.Seconds() / max(roundTrip, time.Millisecond).Seconds()
+	budget := ciphertextsPerRoundTrip * committerTime.Seconds() / max(s.roundTrip, time.Millisecond).Seconds()
 	limit := budget / float64(min(max(p.groupCount, 1), largeCommitCount))
-	limit = max(limit*math.Exp2(-p.lag.Seconds()/halvingLag.Seconds()), minDelegatedCiphertexts)
+	limit = max(limit*math.Exp2(-lag.Seconds()/halvingLag.Seconds()), minDelegatedCiphertexts)
 	if isUrgent {
 		limit *= urgentLimitFactor
 	}
