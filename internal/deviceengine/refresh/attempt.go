@@ -63,7 +63,7 @@ func (e AttemptEnded) applyTo(s *Scheduler) {
 	if l == nil {
 		return
 	}
-	if l.method == MethodCommit && e.Group.State == StateLost {
+	if l.method == MethodCommit && e.State == StateLost {
 		s.pace.lockoutCount++
 	}
 	isRefreshed := !l.isStale(l.targetCount)
