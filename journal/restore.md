@@ -128,7 +128,7 @@ during the restores, four more revocations around the first restore, and a kill,
 | 5 | The simulator's stolen copy decrypted no control probe. Its original had made the inner commit that follows a restore, which a copy cannot follow | The simulator copies again and repeats the probe. It keeps the keys of both copies |
 
 The next 45 runs, with new seeds, had no violation and no failed call. A later change let the report follow the first control probe instead
-of the last. A restore then sometimes lost that probe, so a run with a restore waits for all again.
+of the last. A restore then sometimes lost that probe, so a run with a restore waits for all again. The next 44 runs passed.
 
 ## On separate machines
 
