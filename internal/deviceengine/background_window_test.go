@@ -26,7 +26,7 @@ func (l *simulatedLink) receiveReply(byteCount int) {
 }
 
 func TestBackgroundWindowFillsALinkWithoutALongQueue(t *testing.T) {
-	const taskCount, replyBytes = 500, 100 << 10
+	const taskCount, callsPerTask, replyBytes = 200, 4, 100 << 10
 	for _, bytesPerSecond := range []time.Duration{10_000, 1_000_000, 20_000_000} {
 		synctest.Test(t, func(t *testing.T) {
 			window, link, start := newBackgroundWindow(), &simulatedLink{timePerByte: time.Second / bytesPerSecond}, time.Now()
@@ -41,15 +41,19 @@ func TestBackgroundWindowFillsALinkWithoutALongQueue(t *testing.T) {
 					t.Fatal(err)
 				}
 				tasks.Go(func() {
-					link.receiveReply(replyBytes)
-					endTask(replyBytes)
+					defer endTask()
+					for range callsPerTask {
+						link.receiveReply(replyBytes)
+						window.recordCall(replyBytes)
+					}
 				})
 			}
 			tasks.Wait()
 			if limit := maxBackgroundBytes + replyBytes; link.maxQueuedBytes > limit {
 				t.Errorf("at %d B/s the link queued %d bytes, expected at most %d", bytesPerSecond, link.maxQueuedBytes, limit)
 			}
-			if limit := taskCount * replyBytes * link.timePerByte * 5 / 4; time.Since(start) > limit {
+			limit := taskCount * callsPerTask * replyBytes * link.timePerByte * 5 / 4
+			if time.Since(start) > limit {
 				t.Errorf("at %d B/s the tasks took %v, expected at most %v", bytesPerSecond, time.Since(start), limit)
 			}
 		})
@@ -60,7 +64,7 @@ func TestStalledBackgroundTasksDoNotBlockOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const windowCount = 3
 		window, start, succeed := newBackgroundWindow(), time.Now(), func() error { return nil }
-		for range windowCount*minBackgroundBytes/initialTaskBytes + 1 {
+		for range windowCount*minBackgroundBytes/initialCallBytes + 1 {
 			if _, err := window.startTask(t.Context(), succeed, succeed); err != nil {
 				t.Fatal(err)
 			}

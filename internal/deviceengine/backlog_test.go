@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
@@ -136,6 +137,34 @@ func TestSyncAndSendDoNotWaitForAFullInbox(t *testing.T) {
 		if received, _ := receiver.GetBacklogSequences(group); received < heads[index] {
 			t.Errorf("group %d is at sequence %d after Sync, expected at least %d", index, received, heads[index])
 		}
+	}
+}
+
+func TestDueSelfUpdatesDoNotFetchTheBacklog(t *testing.T) {
+	const updateInterval = 300 * time.Millisecond
+	h := newHarness(t)
+	setInterval := func(config *deviceengine.Config) { config.SelfUpdateInterval = updateInterval }
+	sender := h.enrolUser()
+	phone := h.enrolUser(setInterval, func(config *deviceengine.Config) { config.Hooks.DisableRefresh = true })
+	groups := h.createFloodGroups(sender, phone)
+	h.requireNoError(phone.Close())
+	h.sendFlood(sender, groups, 1)
+	time.Sleep(2 * updateInterval)
+
+	var fetchCount, commitCount atomic.Int64
+	client := h.Dial(transport.Config{Observe: func(attempt transport.Attempt) {
+		if attempt.Request.GetCommit() != nil {
+			commitCount.Add(1)
+		} else if attempt.Response.GetFetch().SizeVT() >= floodMessageBytes {
+			fetchCount.Add(1)
+		}
+	}})
+	h.startDevice(openDevice, phone.User(), withStore(phone.Config.Store), setInterval, func(config *deviceengine.Config) {
+		config.Client = client
+	})
+	h.waitUntil("the leaves are updated", func() bool { return commitCount.Load() >= floodGroupCount })
+	if limit := int64(floodGroupCount / 3); fetchCount.Load() > limit {
+		t.Errorf("the device fetched %d messages, expected at most %d", fetchCount.Load(), limit)
 	}
 }
 

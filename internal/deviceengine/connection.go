@@ -184,8 +184,8 @@ func (d *Device) call(ctx context.Context, request *korvelv1.Request) (*korvelv1
 	}
 	if err == nil {
 		c.minCallTime.Store(min(c.minCallTime.Load(), int64(time.Since(start))))
-		if byteCount, isBackground := ctx.Value(taskBytesKey{}).(*atomic.Int64); isBackground {
-			byteCount.Add(int64(request.SizeVT() + response.SizeVT()))
+		if isBackground(ctx) {
+			c.backgroundWindow.recordCall(request.SizeVT() + response.SizeVT())
 		}
 		return response, nil
 	}

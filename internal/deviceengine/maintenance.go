@@ -29,11 +29,13 @@ func (g *group) runMaintenance(ctx context.Context) error {
 		// A stale leaf is left to the refresh, which may be a sibling's.
 		return !isNeeded || dueTime > g.device.clock.readTime().UnixMilli() || view.isStale(g.device.account.revocationCount.Load())
 	}
-	if err := g.device.waitUntilResumed(ctx); err != nil || isObsolete(g.getView()) {
+	// A group that lacks records is scheduled again after their download. The commit would fetch them instead.
+	mayStart := func() bool { return !isObsolete(g.getView()) && g.getReceivedSequence() >= g.getView().head }
+	if err := g.device.waitUntilResumed(ctx); err != nil || !mayStart() {
 		return err
 	}
 	return g.device.runDeferred(ctx, func(ctx context.Context) (err error) {
-		if !isObsolete(g.getView()) {
+		if mayStart() {
 			_, err = g.commit(ctx, commitPlan{isObsolete: isObsolete})
 		}
 		return err
