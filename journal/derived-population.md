@@ -47,6 +47,26 @@ the device reached first. Workers need only 15 s before the cluster is up, so th
 The rest of a data node's profile is flat: signatures and key generation 30%, the B-tree of the small stores 10%, verifying the
 KeyPackages 7%.
 
+## Epoch 0
+The SDK used a lockout epoch of zero for no lockout, since a real group has one member then. After a malformed first commit of a derived
+group, nobody repaired it and every member resynced. With 3,000 users and 60 such groups, the fix cut the lost commits from 18,164 to 693 and the
+messages in gaps from 471 to none. Earlier figures of derived runs with malformed commits include that load.
+
+## The full size
+Single runs on virtual machines.
+
+| Step of `peak.toml` | Result |
+|---|---|
+| One of 9 data nodes, 8 cores | 119 s and 740 CPU-s; next, with transparent huge pages, 85 s and 521 CPU-s. 10 GB resident, 7 GB on disk |
+| A worker of 47, 8 cores | 7 to 15 s, 2.7 to 5.8 GB resident |
+| A tenth of the users on 3 nodes and 3 workers | Set-up 39 s, of which 16 connecting. Verification 20 s after 170 s of traffic |
+| The histories of such a tenth | 100 MB after 170 s. Checking 115 MB took 2.4 s and 0.9 GB |
+| A worker of 960, on one core of the shared machine | 14 to 17 s, 0.4 to 0.7 GB of live heap |
+| 12,000 users on 36 workers of 1 core and 4 GB | 0.3 cores and 2.7 GB resident each, no failed call, lag p99 9 ms |
+
+So set-up takes about 120 s with 9 data nodes, and misses the goal. The workers are needed for only the last 60 s of it. Computing each shard
+once and copying it to its other replicas was not built: by calculation it would move 4.8 GB to each node, and save about 30 s.
+
 ## Verification
 A worker read the tail of every group of its devices to see whether a push was missing. It now skips a group in which each of
 its devices has received as many messages as the plan sends: 179 reads instead of 67,825 with 5,000 users. Auditing a sixteenth of

@@ -103,6 +103,39 @@ in a process with thousands of devices.
 With a TLS connection for each device, a delivery costs 97 µs and allocates 10 KB: 28% of the time is MLS, 21% the connection and
 about 15% the collector, whose cycle over 2.1 GB takes 5 CPU-s. Huge pages for the heap gave 2.12 cores instead of 2.15, and were dropped.
 
+## Why it fell behind
+The same workload, with shared connections, fell behind again on 4 to 7 cores while 10 to 25% of the machine was idle, and grew to 46 GB
+with nothing counted as skipped. An execution trace showed what the mutex profile had buried under 100,000 waiting sends.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The signature cache's read-write locks. One writer parks all receivers of a message, and each keeps its CPU slot | Of 72 slot-seconds, 25 were blocked there, and goroutines that it woke waited 22 s to run | Two `sync.Map`s that replace each other. The cache left the block profile. The recorder's set of views has no lock either |
+| A send that waited for a slot counted as started | 135,000 goroutines, which the GC target multiplied | The wait of the oldest call counts as lag. The next run skipped 94,000 operations, and had 38,000 goroutines and 25 GB |
+| The earlier 88 GB | It is the worker's memory limit, 70% of that machine | None |
+
+A process with one device has no such cache. It did share the [unbounded queues](device-backpressure.md).
+The gain in throughput at this size is not measured: other work filled the machine, and the new build ran under twice the load and delivered less.
+
+## Why reports on virtual machines said `saturated`
+Workers had 8 cores and one connection for each device, at the rates of `peak.toml`. Single runs.
+
+| Cause | Evidence | Response |
+|---|---|---|
+| A worker for siblings has few operations | 2 late ones of 108 set the flag | `saturated_workers` gives the counts. The rule is unchanged |
+| The first organization's workers are full during a large revocation | 6 to 7 of 8 cores with 5,300 devices; 44% of that is commits | True. Give it more workers |
+| A collection delays operations by 0.3 to 1 s | Assists took 2.2 to 3.5 CPU-s of each cycle with 10,700 connections, and 3.8 to 5.3 with 14,200, half of it in the connections' readers. The runtime makes each goroutine scan 64 KB at its first allocation | True, for 2 to 5 s of each minute. Plan for 11,000 connections |
+| Page faults while the heap grows | A worker used 3.4 cores until its first collection, and 2.5 afterwards | It touches those pages in set-up, for 5 to 7 s |
+| A stall makes devices reconnect, and `connect` then searches for a port | 63% of the CPU time of a worker that never recovered. In isolation a connection cost 65 µs, and 5,200 µs once 14,000 sockets were in TIME_WAIT | Background devices close without TIME_WAIT |
+
+With 14,300 connections and without the last two changes, two workers skipped 473,000 of 1.3 million operations. Their nodes were also too
+small. The one with huge pages used 3.0 cores instead of 4.3 and recovered from each stall, but the machines differed. With 10,700
+connections, both changes and huge pages, three workers used 3.0 cores each and skipped none. The lag's p99 was 16 ms, and one worker started 1.6%
+of its operations late. The acknowledgement p99 was 246 ms against the probe's 44, so the tail of `traffic` is the generator's. The changes were not timed apart.
+
+The rest of a delivery's profile is flat. It allocates 9.5 KB, of which 30% is the standard library's two AES-GCM keys. A device's entry for
+a group shrank from the size class of 576 bytes to 480, and the simulator's record of it from three objects to one. A sibling spends 38% of
+its time writing to SQLite and 29% on records; preparing statements once removed a further 4% that parsed them. A connection still has two goroutines.
+
 ## Balance
 The first organization of `peak.toml` has 42 to 48% of the deliveries' cost, but had 30% of the workers, because set-up counted for half.
 It now counts for a fifth, and the other organizations keep enough workers for their connections. Rounding shares to whole workers
