@@ -65,8 +65,19 @@ The first version made every delegation wait for the other stale leaves, which w
   Sets C and D touched 4 and 8 GB on each machine first, and D still became faster with each run.
 - **A seal that reads no member rows** would need an index of suspects in memory, in proportion to the stale leaves, and lazy checks in every reader. It was not built.
 
-One machine was available only under a load average of 210. The run took 35 s there, with every group verified and no violation. Its 400 siblings use 11 cores for
-the ordinary traffic alone (28 ms a second each, measured with 60).
+## One machine
+
+The machine had 32 cores, other work that varied widely, and a saturated load generator. Every group was verified, with no violation. In the order of the runs:
+
+| Build | Done, s | Slowest lockout, s | Failed or skipped calls |
+|---|---|---|---|
+| Before | 39.9 | 8.4 | 5 |
+| After, at a load average of 210 | 34.6 | 11.9 | 0 |
+| After | 11.0 | 3.6 | 0 |
+| Before | 57.5 | 10.9 | 3,835 |
+| After | 8.6 | 0.5 | 8,415, all skipped by the load generator |
+
+The 400 siblings use about 11 cores for the ordinary traffic alone (28 ms a second each, measured with 60).
 
 ## One revocation of 3,000 groups
 
@@ -76,6 +87,11 @@ the ordinary traffic alone (28 ms a second each, measured with 60).
 | The same with `tree_fill = 0`, an earlier build, profiled at first | 3 of 8 cores | 3,040, 1,333, 1,283, 1,169 | 2,490, 242, 221, 176 | |
 | `faults.toml` without faults, before awaited refreshes went first | 5 of 4 cores | 1,145, 1,298, 1,311 | 113, 254, 217 | 250 and 516 ms, of 556 |
 | `faults.toml`, the account's leader killed after 0.5 s | 5 of 8 cores | 995, 1,085, 880, 877 | | |
+| `faults.toml` without faults and with half its messages | One machine | At most 684 | 18 over all three | 84 ms, and at most 175, of 171 |
+| `headline.toml` with `tree_fill = 0`, saturated load generator | One machine | 1,951, 1,898, 1,841, 2,079 | 39, 58, 176, 59 | 1.6 and 3.0 s, of 396 |
 
-Between revocations the probe's p99 was 19 to 44 ms on these machines. In the traces of the first row, a log write took up to 164 ms while the largest commits arrived.
+Between revocations the probe's p99 was 19 to 44 ms on the separate machines. In the traces of the first row, a log write took up to 164 ms while the largest commits arrived.
 Later, three sends spent 235 to 423 ms between a gateway and a leader that needed under 17 ms, and no request of the revocation did. That cause was not found.
+
+In the unsaturated run on one machine, 1,705 first sends in a quiet group were refused for a commit that their sender lacked. They took 7.3 ms at the median,
+against 4.8 ms for the other sends in quiet groups. That run has no network delay, which would add one round trip.
