@@ -11,8 +11,9 @@ const (
 	timePerGroup = 280 * time.Microsecond
 	// The limit on a commit's ciphertexts halves for each halvingLag by which they are behind that pace.
 	halvingLag = 32 * time.Millisecond
-	// A helper tolerates more lag, because it does not see the first sibling's delegations until they end.
-	helperLagAllowance = 300 * time.Millisecond
+	// A device sees its siblings' work only when that has ended, so in a shared refresh it tolerates some lag:
+	// the duration of a helper's commit, or on a helper that of the first sibling's delegation.
+	sharedLagAllowance, helperLagAllowance = 100 * time.Millisecond, 300 * time.Millisecond
 	// On pace, the largest commits may take committerTime, which is what a delegation adds to a refresh.
 	// Up to largeCommitCount of them share it, on a link that carries ciphertextsPerRoundTrip (300 KB).
 	committerTime           = 100 * time.Millisecond
@@ -69,17 +70,26 @@ func (p *pace) expectsCommitter(group *Group) bool {
 	return group.MemberCount > 1 && max(sum, balances[0]) < toleratedFailureCount
 }
 
+// computeExcessLag returns the lag beyond the device's allowance. It is negative if the device is ahead.
+func (s *Scheduler) computeExcessLag() time.Duration {
+	var allowance time.Duration
+	if !s.IsResponsible() {
+		allowance = helperLagAllowance
+	} else if s.pace.groupCount > maxUnsharedGroups {
+		allowance = sharedLagAllowance
+	}
+	return min(s.pace.lag, max(s.pace.lag-allowance, 0))
+}
+
 // computeMaxCiphertexts returns StartAttempt.MaxCiphertexts for group.
 func (s *Scheduler) computeMaxCiphertexts(group *Group, isUrgent bool) int {
-	p, lag := &s.pace, s.pace.lag
+	p := &s.pace
 	if !p.expectsCommitter(group) {
 		return 0
-	} else if !s.IsResponsible() && lag > 0 {
-		lag = max(lag-helperLagAllowance, 0)
 	}
 	budget := ciphertextsPerRoundTrip * committerTime.Seconds() / max(s.roundTrip, time.Millisecond).Seconds()
 	limit := budget / float64(min(max(p.groupCount, 1), largeCommitCount))
-	limit = max(limit*math.Exp2(-lag.Seconds()/halvingLag.Seconds()), minDelegatedCiphertexts)
+	limit = max(limit*math.Exp2(-s.computeExcessLag().Seconds()/halvingLag.Seconds()), minDelegatedCiphertexts)
 	if isUrgent {
 		limit *= urgentLimitFactor
 	}
