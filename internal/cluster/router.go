@@ -56,7 +56,7 @@ func (r *router) CallAsync(ctx context.Context, id shard.ID, method shard.Method
 		message.Lane, message.Deadline = peer.SelectCallLane(traffic.GetClass(ctx)), traffic.GetDeadline(ctx)
 		if traffic.IsPreemptive(ctx) {
 			message.Tag |= preemptiveTagFlag
-			r.node.transport.GetProcessorMeter().RecordPreemptiveRequest()
+			r.node.transport.RecordPreemptiveRequest()
 		}
 		message.Trace = tracing.EncodeParent(ctx)
 		holdTicks := int(traffic.GetHoldTime(ctx) / callMonitorInterval)
@@ -71,7 +71,7 @@ func (r *router) handleShardRequest(from shard.NodeID, message peer.Message, rep
 		reply = tracing.EndBeforeCallback(span, reply)
 	}
 	if message.Tag&preemptiveTagFlag != 0 {
-		r.node.transport.GetProcessorMeter().RecordPreemptiveRequest()
+		r.node.transport.RecordPreemptiveRequest()
 	}
 	request := r.buildRequest(from, shard.Method(message.Tag), message, reply)
 	if request.Deadline.HasPassed() {

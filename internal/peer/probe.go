@@ -88,6 +88,12 @@ func (p *path) getProcessorState() traffic.ProcessorState {
 // GetProcessorMeter returns the meter of this node.
 func (t *Transport) GetProcessorMeter() *traffic.ProcessorMeter { return &t.processor }
 
+// RecordPreemptiveRequest is called when the node sends or serves a request of a traffic.WithPreemption context.
+func (t *Transport) RecordPreemptiveRequest() {
+	t.processor.RecordPreemptiveRequest()
+	t.link.RecordPreemptiveRequest()
+}
+
 // GetProcessorState returns what the peer node reported in its latest reply, or zero.
 func (t *Transport) GetProcessorState(node NodeID) traffic.ProcessorState {
 	t.mutex.RLock()

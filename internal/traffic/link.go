@@ -53,7 +53,8 @@ type Probe struct {
 // A probe travels through the same bottleneck, so its reply acknowledges every byte granted before it.
 // A Link is safe for concurrent use. A nil Link grants every write.
 type Link struct {
-	sendProbe func(Probe)
+	sendProbe  func(Probe)
+	preemption preemption
 
 	mutex  sync.Mutex
 	window Window
@@ -159,10 +160,26 @@ func (l *Link) DiscardProbe(probe Probe) {
 	}
 }
 
-func (l *Link) hasSpace() bool { return l.grantedOffset-l.acknowledgedOffset < l.window.GetSize() }
+// RecordPreemptiveRequest empties the queue of a full link for the next requests of a revocation.
+func (l *Link) RecordPreemptiveRequest() {
+	waits := l.GetStatistics().WaitDurations
+	if max(waits[QueuePeer], waits[QueuePush]) > fullLinkWait {
+		l.preemption.extendBy(preemptionDuration)
+	}
+}
+
+func (l *Link) getLimit() int64 {
+	if l.waitingCount > 0 && l.preemption.isActive() {
+		return l.window.GetSize() / preemptedLinkDivisor
+	}
+	return l.window.GetSize()
+}
+
+func (l *Link) hasSpace() bool { return l.grantedOffset-l.acknowledgedOffset < l.getLimit() }
 
 func (l *Link) isProbeDue() bool {
-	return l.grantedOffset-l.probedOffset >= max(l.window.GetSize()/probesPerWindow, minProbeSpacingBytes)
+	limit := l.getLimit()
+	return l.grantedOffset-l.probedOffset >= min(max(limit/probesPerWindow, minProbeSpacingBytes), limit)
 }
 
 func (l *Link) takeNextWrite() (grant func()) {

@@ -120,6 +120,9 @@ const (
 
 	// saturatedProcessorDelay is the wait of a goroutine above which a revocation preempts ordinary requests.
 	saturatedProcessorDelay = time.Millisecond
+	// fullLinkWait is the same for a write that waits for the node's link, and preemptedLinkDivisor divides its window.
+	fullLinkWait         = 100 * time.Millisecond
+	preemptedLinkDivisor = 4
 	// preemptionDuration bridges the round trips between the requests of a revocation.
 	preemptionDuration = 200 * time.Millisecond
 	// Preemption can stop nearly all ordinary work, and any user can cause it. So beyond preemptionBudget it

@@ -44,11 +44,7 @@ func DecodeProcessorState(encoded uint64) ProcessorState {
 // safe for concurrent use.
 type ProcessorMeter struct {
 	delay, stallDuration atomic.Int64
-	// preemptionEnd is a ReadClock time, or 0.
-	preemptionEnd     atomic.Int64
-	isBudgetExhausted atomic.Bool
-	// usedBudget belongs to Run. It rises during preemption, and falls slowly otherwise.
-	usedBudget time.Duration
+	preemption           preemption
 }
 
 // Run measures until ctx ends.
@@ -66,47 +62,22 @@ func (m *ProcessorMeter) Run(ctx context.Context) {
 		sorted := delays
 		slices.Sort(sorted[:])
 		m.delay.Store(int64(sorted[recentProbeCount/2]))
-		m.updatePreemption(now, now-startTime)
-	}
-}
-
-func (m *ProcessorMeter) updatePreemption(now, elapsed time.Duration) {
-	end := m.preemptionEnd.Load()
-	if end == 0 {
-		elapsed /= 1 - preemptionShareDivisor
-	}
-	m.usedBudget = min(max(m.usedBudget+elapsed, 0), preemptionBudget)
-	isExhausted := m.usedBudget == preemptionBudget || m.isBudgetExhausted.Load() && m.usedBudget > preemptionBudget*3/4
-	m.isBudgetExhausted.Store(isExhausted)
-	if time.Duration(end) <= now || isExhausted {
-		m.preemptionEnd.CompareAndSwap(end, 0)
 	}
 }
 
 // RecordPreemptiveRequest is called when the node sends or serves a request of a preemptive context.
 func (m *ProcessorMeter) RecordPreemptiveRequest() {
-	state := m.GetState()
-	if (state.IsPreempting || state.Delay > saturatedProcessorDelay) && !m.isBudgetExhausted.Load() {
-		m.preemptionEnd.Store(int64(ReadClock() + preemptionDuration + waitsPerRequest*state.Delay))
+	if state := m.GetState(); state.IsPreempting || state.Delay > saturatedProcessorDelay {
+		m.preemption.extendBy(min(preemptionDuration+waitsPerRequest*state.Delay, preemptionBudget/2))
 	}
 }
 
 // GetState returns the current state.
 func (m *ProcessorMeter) GetState() ProcessorState {
-	return ProcessorState{time.Duration(m.delay.Load()), m.preemptionEnd.Load() != 0}
+	return ProcessorState{time.Duration(m.delay.Load()), m.preemption.isActive()}
 }
 
 // GetStallDuration returns the total time for which the process was ready to run and did not.
 func (m *ProcessorMeter) GetStallDuration() time.Duration {
 	return time.Duration(m.stallDuration.Load())
 }
-
-type preemptionKey struct{}
-
-// WithPreemption returns a context whose calls to shards make ordinary requests yield saturated processors.
-func WithPreemption(ctx context.Context) context.Context {
-	return context.WithValue(ctx, preemptionKey{}, true)
-}
-
-// IsPreemptive reports whether ctx is derived from WithPreemption.
-func IsPreemptive(ctx context.Context) bool { return ctx.Value(preemptionKey{}) != nil }

@@ -1,7 +1,7 @@
 package traffic
 
 import (
-	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,9 +12,6 @@ func measurePreemption(t *testing.T, delay, requestDuration time.Duration) (tota
 	synctest.Test(t, func(t *testing.T) {
 		const step = 7 * time.Millisecond
 		var meter ProcessorMeter
-		ctx, cancel := context.WithTimeout(t.Context(), requestDuration+time.Second)
-		defer cancel()
-		go meter.Run(ctx)
 		for elapsed := time.Duration(0); elapsed < requestDuration+2*time.Second; elapsed += step {
 			if elapsed < requestDuration {
 				meter.delay.Store(int64(delay))
@@ -46,4 +43,29 @@ func TestContinuousRevocationsPreemptForATenthOfTheTime(t *testing.T) {
 	if actual < duration/10 || actual > duration/10+preemptionBudget {
 		t.Errorf("preemption lasted %v of %v, expected a tenth plus at most %v", actual, duration, preemptionBudget)
 	}
+}
+
+func TestRevocationShrinksAFullLinkOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeBytes = 16 << 10
+		var latestProbe atomic.Pointer[Probe]
+		link := NewLink(KindNodeLink, func(probe Probe) { latestProbe.Store(&probe) })
+		windowBytes := link.GetStatistics().WindowBytes
+		for range 9 * windowBytes / 4 / writeBytes {
+			link.RequestWrite(QueuePush, writeBytes, func() {})
+		}
+		expectGrants := func(expected int64) {
+			t.Helper()
+			previous := link.GetStatistics().GrantedBytes
+			link.DiscardProbe(*latestProbe.Load())
+			if actual := link.GetStatistics().GrantedBytes - previous; actual != expected {
+				t.Errorf("the link granted %d bytes, expected %d", actual, expected)
+			}
+		}
+		time.Sleep(2 * fullLinkWait)
+		link.RecordPreemptiveRequest()
+		expectGrants(windowBytes / preemptedLinkDivisor)
+		time.Sleep(preemptionDuration)
+		expectGrants(windowBytes)
+	})
 }
