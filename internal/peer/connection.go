@@ -167,7 +167,7 @@ func (c *connection) sendReply(callID uint64, payload []byte, err error) {
 
 func (c *connection) writeFrames(socket *secureSocket) error {
 	var batch sendQueue
-	write := func(data []byte) error { return c.writeWithinLinks(socket, data) }
+	write := func(data []byte) error { return c.writeWithinLink(socket, data) }
 	for {
 		select {
 		case <-c.wakeWriter:
@@ -187,19 +187,16 @@ func (c *connection) writeFrames(socket *secureSocket) error {
 	}
 }
 
-// writeWithinLinks writes data as fast as the lane's class may use the peer's link and this node's.
-func (c *connection) writeWithinLinks(socket *secureSocket, data []byte) error {
+// writeWithinLink writes data as fast as the lane's class may use the node's link.
+func (c *connection) writeWithinLink(socket *secureSocket, data []byte) error {
 	queue, isLimited := c.lane.getQueue()
 	if !isLimited {
 		c.transport.unlimitedBytes.Add(uint64(len(data)))
 		return socket.writeAll(data)
 	}
 	for len(data) > 0 {
-		size := min(len(data), c.path.link.GetWriteSize(), c.transport.link.GetWriteSize())
-		for _, link := range [...]*traffic.Link{c.path.link, c.transport.link} {
-			if link.RequestWrite(queue, size, c.grantWrite) {
-				continue
-			}
+		size := min(len(data), c.transport.link.GetWriteSize())
+		if !c.transport.link.RequestWrite(queue, size, c.grantWrite) {
 			select {
 			case <-c.writeGranted:
 			case <-c.failed:

@@ -29,11 +29,10 @@ type probeReply struct {
 	PushLag time.Duration
 }
 
-// path is the way to one peer. Its link protects the bottleneck in front of that peer.
+// path is the way to one peer.
 type path struct {
 	transport         *Transport
 	node              NodeID
-	link              *traffic.Link
 	pendingProbeCount atomic.Int32
 	// processorState is the encoded traffic.ProcessorState of the peer's latest reply.
 	processorState atomic.Uint64
@@ -41,12 +40,6 @@ type path struct {
 	mutex     sync.Mutex
 	estimator traffic.DelayEstimator
 	lastReply probeReply
-}
-
-func newPath(t *Transport, node NodeID) *path {
-	p := &path{transport: t, node: node}
-	p.link = traffic.NewLink(traffic.KindPeerLink, func(probe traffic.Probe) { p.sendProbe(p.link, probe) })
-	return p
 }
 
 // sendProbe returns probe to link. Without a link it only measures the path.

@@ -4,9 +4,8 @@
 // A node dials one connection for each peer and Lane on first use, and closes
 // it when idle. Sending never blocks: frames are copied to a bounded queue,
 // which a busy node writes once per period (package pacing). The lanes of the
-// lower classes are written only as fast as two traffic.Links permit: that of
-// the peer, and that of this node. Handlers and
-// callbacks run on the connection's read goroutine and must not block.
+// lower classes are written only as fast as the node's traffic.Link permits.
+// Handlers and callbacks run on the connection's read goroutine and must not block.
 package peer
 
 import (
@@ -246,7 +245,7 @@ func (t *Transport) createOutbound(to destination) (*connection, error) {
 
 func (t *Transport) getPathLocked(node NodeID) *path {
 	if t.paths[node] == nil {
-		t.paths[node] = newPath(t, node)
+		t.paths[node] = &path{transport: t, node: node}
 	}
 	return t.paths[node]
 }

@@ -28,8 +28,6 @@ const (
 	KindSubscription
 	// KindNodeLink is everything that a node sends.
 	KindNodeLink
-	// KindPeerLink is what a node sends to one peer.
-	KindPeerLink
 	// KindDeviceLink is one direction of a device's connection.
 	KindDeviceLink
 	kindCount
@@ -78,9 +76,7 @@ var policies = [kindCount]Policy{
 	// A commit that has waited for long has probably lost its epoch.
 	KindCommit: {Interactive, ordinaryPool, 1, 8, 10 * second, true, newRequestWindow(300*millisecond, 16)},
 
-	KindNodeLink: {Window: WindowPolicy{13 * millisecond, 16 << 10, 1 << 20, 64 << 20, 15 * millisecond, false}},
-	// This delay includes that of the node's link. With the same target, pushes would displace traffic to peers.
-	KindPeerLink:   {Window: WindowPolicy{60 * millisecond, 32 << 10, 1 << 20, 64 << 20, 15 * millisecond, false}},
+	KindNodeLink:   {Window: WindowPolicy{13 * millisecond, 16 << 10, 1 << 20, 64 << 20, 15 * millisecond, false}},
 	KindDeviceLink: {Window: WindowPolicy{250 * millisecond, 4 << 10, 24 << 10, 16 << 20, 0, false}},
 }
 
