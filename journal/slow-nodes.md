@@ -22,3 +22,33 @@ feeds the same delay, and was not measured.
 
 An emptied node looks healthy, so it waits a minute before it takes work again. A lasting fault therefore costs a few seconds
 each minute. Its replicas are not moved.
+
+## Speed instead of delay
+
+Those rules still fired during set-up and on noisy hosts, and each exception covered one more symptom. The error was the measure: delay
+rises with load, so it cannot tell a slow node from a busy one. Package `slowness` compares the work that a resource completes in a busy second.
+
+| Decision | Reason |
+|---|---|
+| Most peers must be three times as fast | Healthy machines of one type differed by two, and the goal names ten |
+| A slow node reports a speed of zero | A second node of three then lacks a faster majority, so nothing cascades |
+| Saturated processors suspend the other two measurements | They lengthen probes and syncs |
+| Peers are asked only while a resource is busy | An idle cluster sends nothing, and gateways, which do not probe each other, can be compared |
+| A slow disk moves no clients | A gateway does not use it |
+
+Single runs on three machines of 4 cores, with 2,650 connections and 2,000 messages a second:
+
+| Fault on one node | Its last leadership left after | Its clients left after |
+|---|---|---|
+| A quota of 0.4 cores, where it used 1.0 | 5.3 s | 7.7 s |
+| 45 Mbit/s, where it sent 150 | 4.3 s | 5.8 s, but for 2 of 872 |
+| Syncs of 35 ms instead of 2.3, timed from the start of traffic | 3.8 s | They stay |
+| Syncs of 4.5 ms instead of 0.8 | They stay | They stay |
+
+No other node became slow in those runs, nor any node in the overloads of [overload.md](overload.md). A lowered clock rate is tested only in the model.
+With a tenth of its *traffic* as bandwidth, a node on one machine lost its elections before the detector fired, and latency was normal after 6 s.
+
+The first two runs showed another cause of uneven leaderships. The load balancer took the emptied node for an idle one, and gave it 12 of 25
+on its return. A slow node now reports no utilization.
+
+Moving clients off a node whose pushes lag ([push-bytes.md](push-bytes.md)) is deleted. With it, `zone-loss.toml` on separate machines was normal after 36 s, and without it after 18.

@@ -8,7 +8,7 @@ import (
 func TestOnlySilenceOfMostPeersIsIsolation(t *testing.T) {
 	transport := &Transport{outbound: map[destination]*connection{}}
 	connect := func(node NodeID, lane Lane, isAnswering bool) *connection {
-		c := newConnection(newPath(transport, node), LaneControl)
+		c := newConnection(&path{transport: transport, node: node}, LaneControl)
 		c.isEstablished.Store(true)
 		for range unheardTicks {
 			c.hasSent = true
