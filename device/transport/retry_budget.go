@@ -52,6 +52,14 @@ func (b *retryBudget) waitForToken(ctx context.Context, byteCount int, stopped <
 	}
 }
 
+// discardTokens keeps the sessions of an overloaded node from spending their saved tokens at the same time.
+func (b *retryBudget) discardTokens() {
+	b.addTokens(0)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.spentCount = max(b.spentCount, maxRetryTokens-1)
+}
+
 func (b *retryBudget) getTokenInterval() time.Duration {
 	interval := time.Duration(b.lastRetryBytes) * time.Second / retryBytesPerSecond
 	return min(max(interval, retryTokenInterval), maxRetryTokenInterval)

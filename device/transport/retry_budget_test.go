@@ -49,3 +49,17 @@ func TestRepeatedUploadsHaveAByteRate(t *testing.T) {
 		}
 	})
 }
+
+func TestOverloadLeavesOneToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var budget retryBudget
+		budget.discardTokens()
+		start := time.Now()
+		for index := range time.Duration(2) {
+			budget.waitForToken(t.Context(), 0, nil)
+			if elapsed := time.Since(start).Round(time.Millisecond); elapsed != index*retryTokenInterval {
+				t.Errorf("retry %d started after %v, expected %v", index, elapsed, index*retryTokenInterval)
+			}
+		}
+	})
+}

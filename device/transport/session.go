@@ -258,13 +258,16 @@ func (s *Session) Call(ctx context.Context, request *korvelv1.Request) (*korvelv
 func (s *Session) waitUntilRetry(
 	ctx context.Context, conn *connection, request *korvelv1.Request, refusal *korvelv1.Error, attemptCount int,
 ) {
-	options := getCallOptions(ctx)
+	options, isUpload := getCallOptions(ctx), queuedRequest{Request: request}.isUpload()
 	// The delay of a refusal and the budget are meant for ordinary traffic.
 	needsToken := !options.hasPriority && options.handleDequeue == nil
 	switch {
 	case conn.ctx.Err() != nil:
-		needsToken = needsToken && queuedRequest{Request: request}.isUpload()
+		needsToken = needsToken && isUpload
 	case needsToken:
+		if isUpload && refusal.Code == korvelv1.Error_OVERLOADED {
+			s.retries.discardTokens()
+		}
 		waitBeforeRetry(ctx, refusal, attemptCount)
 	default:
 		waitBeforeRetry(ctx, nil, attemptCount)
