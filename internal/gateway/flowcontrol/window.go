@@ -31,6 +31,8 @@ type window struct {
 	permitCount int
 	// startCount is reset by takeStartCount.
 	startCount int64
+	// emptyTime is the latest arrival that found no backlog.
+	emptyTime time.Duration
 	// isPreempted is the result of checkPreemption at checkTime.
 	isPreempted bool
 	checkTime   time.Duration
@@ -40,6 +42,9 @@ type window struct {
 func (w *window) enterOrEnqueue(t *Ticket) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if !w.hasBacklog() {
+		w.emptyTime = t.arrivalTime
+	}
 	switch {
 	case w.hasSpace() && !w.isDispatching && !w.needsPermit:
 		w.startTicket(t, t.arrivalTime)
@@ -70,9 +75,11 @@ func (w *window) startTicket(t *Ticket, now time.Duration) {
 	t.startTime, t.inFlight = now, w.inFlight
 }
 
+// updatePreemption spares a short backlog, which the revocation itself may have caused.
 func (w *window) updatePreemption(now time.Duration) {
 	if now-w.checkTime >= preemptionCheckInterval {
-		w.isPreempted, w.checkTime = w.hasBacklog() && w.checkPreemption(), now
+		w.isPreempted = w.hasBacklog() && now-w.emptyTime > traffic.StaleAge && w.checkPreemption()
+		w.checkTime = now
 	}
 }
 
