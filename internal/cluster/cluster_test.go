@@ -18,8 +18,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/peer/peertest"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 )
 
 var faultSeedCount = flag.Int("fault-seeds", 2, "number of seeds for TestRandomFaults")
@@ -51,6 +53,31 @@ func TestRouterPreservesErrorsAndReachesNodes(t *testing.T) {
 	registry.MustRegister(c.machines[1].node.Collector())
 	if families, err := registry.Gather(); err != nil || len(families) == 0 {
 		t.Errorf("gathered %d metrics, error %v", len(families), err)
+	}
+}
+
+func TestLargeRepliesDoNotShareTheLaneOfMessages(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	requireNoError(t, c.gateway.WaitReady(t.Context()))
+	leader := c.machines[1].node
+	leader.transport.RegisterHandler(methodShardRequest, func(from shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
+		if shard.ID(message.Tag>>32) == accountShard {
+			reply([]byte{byte(message.Lane)}, nil)
+		} else {
+			leader.router.handleShardRequest(from, message, reply)
+		}
+	})
+	largeReplyContext := traffic.WithLargeReplies(t.Context())
+	for expected, ctx := range map[peer.Lane]context.Context{
+		peer.LaneRequest:    t.Context(),
+		peer.LaneLargeReply: largeReplyContext,
+		peer.LaneRevocation: traffic.WithClass(largeReplyContext, traffic.Revocation),
+	} {
+		reply, err := c.gateway.Router().Call(ctx, accountShard, ledgerCount, nil)
+		if err != nil || peer.Lane(reply[0]) != expected {
+			t.Errorf("the call used lane %v, error %v, expected lane %d", reply, err, expected)
+		}
 	}
 }
 

@@ -54,6 +54,9 @@ func (r *router) CallAsync(ctx context.Context, id shard.ID, method shard.Method
 	default:
 		message := peer.Message{Method: methodShardRequest, Tag: uint64(id)<<32 | uint64(method), Payload: payload}
 		message.Lane, message.Deadline = peer.SelectCallLane(traffic.GetClass(ctx)), traffic.GetDeadline(ctx)
+		if message.Lane == peer.LaneRequest && traffic.HasLargeReplies(ctx) {
+			message.Lane = peer.LaneLargeReply
+		}
 		if traffic.IsPreemptive(ctx) {
 			message.Tag |= preemptiveTagFlag
 			r.node.transport.RecordPreemptiveRequest()

@@ -165,7 +165,7 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 		ctx = traffic.WithPreemption(ctx)
 	}
 	if c.kind.isChunked {
-		g.callChunked(ctx, c.shardID, servicepb.MethodChunkedRequest, payload, c.receiveReply)
+		g.callChunked(traffic.WithLargeReplies(ctx), c.shardID, servicepb.MethodChunkedRequest, payload, c.receiveReply)
 	} else {
 		g.router.CallAsync(ctx, c.shardID, servicepb.MethodDeviceRequest, payload, c.receiveReply)
 	}

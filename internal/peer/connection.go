@@ -276,7 +276,7 @@ func (c *connection) updateClockOffset(offset time.Duration) {
 func (c *connection) dispatchMessage(message Message, callID uint64) {
 	var reply ReplyFunc
 	if callID != 0 {
-		if c.lane == LaneRequest {
+		if c.lane == LaneRequest || c.lane == LaneLargeReply {
 			c.transport.pacer.RecordRequest()
 		}
 		reply = func(payload []byte, err error) { c.sendReply(callID, payload, err) }

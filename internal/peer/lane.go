@@ -14,6 +14,7 @@ const (
 	LaneBulk                    // snapshots and catch-up
 	LaneRevocation              // calls and messages that a revocation waits for
 	LaneStream                  // ordinary one-way messages, and urgent catch-up
+	LaneLargeReply              // ordinary calls whose replies may be large
 	laneCount
 )
 
@@ -21,7 +22,8 @@ const (
 // waits for all earlier ones. The gateways bound those before they are proposed.
 var laneClasses = [laneCount]traffic.Class{
 	LaneControl: traffic.Control, LaneReplication: traffic.Revocation, LaneRevocation: traffic.Revocation,
-	LaneRequest: traffic.Interactive, LaneStream: traffic.Interactive, LaneBulk: traffic.Bulk,
+	LaneRequest: traffic.Interactive, LaneStream: traffic.Interactive, LaneLargeReply: traffic.Interactive,
+	LaneBulk: traffic.Bulk,
 }
 
 // GetClass returns the class of the traffic in l.

@@ -39,3 +39,14 @@ func GetClass(ctx context.Context) Class {
 	class, _ := ctx.Value(classKey{}).(Class)
 	return class
 }
+
+type largeRepliesKey struct{}
+
+// WithLargeReplies returns a context whose Interactive calls to shards use sockets of their own, so that on a
+// full link their replies do not delay the acknowledgements of messages.
+func WithLargeReplies(ctx context.Context) context.Context {
+	return context.WithValue(ctx, largeRepliesKey{}, true)
+}
+
+// HasLargeReplies reports whether ctx is derived from WithLargeReplies.
+func HasLargeReplies(ctx context.Context) bool { return ctx.Value(largeRepliesKey{}) != nil }

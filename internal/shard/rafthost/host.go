@@ -106,6 +106,7 @@ type Host struct {
 	snapshotSlots         chan struct{}
 	snapshotLimiter       *rate.Limiter
 	segmentLimiter        *rate.Limiter
+	segmentCopySlots      chan struct{}
 	incomingSnapshotCount atomic.Int32
 	logReads              chan func()
 
@@ -127,10 +128,11 @@ func openHostOnce(config HostConfig) (*Host, error) {
 	h := &Host{
 		config: config, nodeID: config.Transport.NodeID(), pacer: config.Transport.Pacer(),
 		failure: make(chan error, 1), events: newQueue[func()](),
-		snapshotSlots:   make(chan struct{}, maxConcurrentSnapshots),
-		segmentLimiter:  rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotChunkBytes),
-		snapshotLimiter: rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotChunkBytes),
-		logReads:        make(chan func(), 1024),
+		snapshotSlots:    make(chan struct{}, maxConcurrentSnapshots),
+		segmentCopySlots: make(chan struct{}, maxCopyingReplicas),
+		segmentLimiter:   rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotChunkBytes),
+		snapshotLimiter:  rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotChunkBytes),
+		logReads:         make(chan func(), 1024),
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.replicas.Store(&map[shard.ID]*replica{})

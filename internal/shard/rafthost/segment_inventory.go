@@ -15,6 +15,10 @@ import (
 // segmentRetryTicks separates the attempts to copy a segment that no node supplied.
 const segmentRetryTicks = 5
 
+// maxCopyingReplicas bounds the replicas of a node that copy missing segments. On a full link they then
+// complete, and can lead, one after another, and not all at the end.
+const maxCopyingReplicas = 2
+
 // segmentInventory compares the segments that a replica's state lists with its files.
 type segmentInventory struct {
 	// changed wakes maintainSegments, and cancel stops it.
@@ -166,6 +170,15 @@ func (r *replica) updateInventory() error {
 
 // copyMissingSegments starts with the newest, which devices read most.
 func (r *replica) copyMissingSegments(ctx context.Context) (lastErr error) {
+	if missingCount, _ := r.segments.countMissing(); missingCount == 0 {
+		return nil
+	}
+	select {
+	case r.host.segmentCopySlots <- struct{}{}:
+		defer func() { <-r.host.segmentCopySlots }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	sources := SubtractNodes(ListNodes(r.getAppliedMembership().listMembers()), []shard.NodeID{r.host.nodeID})
 	for _, segment := range slices.Backward(r.segments.listSegments(true)) {
 		// Snapshots go first, because a replica cannot vote without one.
