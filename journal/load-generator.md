@@ -110,11 +110,13 @@ with nothing counted as skipped. An execution trace showed what the mutex profil
 | Cause | Evidence | Change |
 |---|---|---|
 | The signature cache's read-write locks. One writer parks all receivers of a message, and each keeps its CPU slot | Of 72 slot-seconds, 25 were blocked there, and goroutines that it woke waited 22 s to run | Two `sync.Map`s that replace each other. The cache left the block profile. The recorder's set of views has no lock either |
-| A send that waited for a slot counted as started | 135,000 goroutines, which the GC target multiplied | The wait of the oldest call counts as lag. The next run skipped 94,000 operations, and had 38,000 goroutines and 25 GB |
+| A send that waited for a slot counted as started | 135,000 goroutines, which the GC target multiplied | Commit 4e2e0ce counted the oldest call's wait as lag, which left 38,000 goroutines and 25 GB. Reverted: `recall.toml` then had 14,000 to 17,000 failed calls during a backlog that drains by itself. A worker skips only at a lag of 60 s, or beside 200,000 operations |
 | The earlier 88 GB | It is the worker's memory limit, 70% of that machine | None |
 
 A process with one device has no such cache. It did share the [unbounded queues](device-backpressure.md).
-The gain in throughput at this size is not measured: other work filled the machine, and the new build ran under twice the load and delivered less.
+The gain at this size is not established: other work filled the machine, and the one run of the new build had twice the load and delivered less.
+On an idle machine of 8 cores, an overloaded worker made 48,000, 41,000 and 40,000 deliveries a second before, and 51,000 and 52,000 without those
+locks. The runs alternated; the last lasted 20 s instead of 25, and another's figure was lost.
 
 ## Why reports on virtual machines said `saturated`
 Workers had 8 cores and one connection for each device, at the rates of `peak.toml`. Single runs.
@@ -125,11 +127,11 @@ Workers had 8 cores and one connection for each device, at the rates of `peak.to
 | The first organization's workers are full during a large revocation | 6 to 7 of 8 cores with 5,300 devices; 44% of that is commits | True. Give it more workers |
 | A collection delays operations by 0.3 to 1 s | Assists took 2.2 to 3.5 CPU-s of each cycle with 10,700 connections, and 3.8 to 5.3 with 14,200, half of it in the connections' readers. The runtime makes each goroutine scan 64 KB at its first allocation | True, for 2 to 5 s of each minute. Plan for 11,000 connections |
 | Page faults while the heap grows | A worker used 3.4 cores until its first collection, and 2.5 afterwards | It touches those pages in set-up, for 5 to 7 s |
-| A stall makes devices reconnect, and `connect` then searches for a port | 63% of the CPU time of a worker that never recovered. In isolation a connection cost 65 µs, and 5,200 µs once 14,000 sockets were in TIME_WAIT | Background devices close without TIME_WAIT |
+| A stall makes devices reconnect, and `connect` then searches for a port | 63% of the CPU time of a worker that never recovered. In isolation a connection cost 65 µs, and 5,200 µs once 14,000 sockets were in TIME_WAIT | Limit `tcp_max_tw_buckets`, with which that cost stayed under 90 µs. Closing with a reset did the same, but was reverted: it discards requests that a real device would still deliver |
 
 With 14,300 connections and without the last two changes, two workers skipped 473,000 of 1.3 million operations. Their nodes were also too
 small. The one with huge pages used 3.0 cores instead of 4.3 and recovered from each stall, but the machines differed. With 10,700
-connections, both changes and huge pages, three workers used 3.0 cores each and skipped none. The lag's p99 was 16 ms, and one worker started 1.6%
+connections, the touched pages, resets and huge pages, three workers used 3.0 cores each and skipped none. The lag's p99 was 16 ms, and one worker started 1.6%
 of its operations late. The acknowledgement p99 was 246 ms against the probe's 44, so the tail of `traffic` is the generator's. The changes were not timed apart.
 
 The rest of a delivery's profile is flat. It allocates 9.5 KB, of which 30% is the standard library's two AES-GCM keys. A device's entry for

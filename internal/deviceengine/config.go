@@ -123,16 +123,6 @@ func (s *Shared) CountQueuedJobs() (count int) {
 	return count
 }
 
-// GetCallDelay returns how long the oldest computation of an application's call has waited for a CPU slot.
-func (s *Shared) GetCallDelay() time.Duration {
-	s.limiter.mutex.Lock()
-	defer s.limiter.mutex.Unlock()
-	if len(s.limiter.callTimes) == 0 {
-		return 0
-	}
-	return time.Since(s.limiter.callTimes[0])
-}
-
 type parsedCommit struct {
 	body        []byte
 	message     *mls.Message

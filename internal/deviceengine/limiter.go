@@ -51,8 +51,6 @@ type cpuLimiter struct {
 	slotCount, busySlotCount int
 	jobs                     [priorityCount][]func()
 	turnCount                uint
-	// callTimes holds the time at which each job of priorityNormal was queued.
-	callTimes []time.Time
 }
 
 func newCPULimiter(slotCount int) *cpuLimiter {
@@ -97,9 +95,6 @@ func (l *cpuLimiter) submit(level priority, job func()) {
 	l.mutex.Lock()
 	if l.busySlotCount >= l.countSlots(level) {
 		l.jobs[level] = append(l.jobs[level], job)
-		if level == priorityNormal {
-			l.callTimes = append(l.callTimes, time.Now())
-		}
 		l.mutex.Unlock()
 		return
 	}
@@ -148,9 +143,6 @@ func (l *cpuLimiter) takeJobs() []func() {
 				count = min(1+len(queue)/backlogPerExtraJob, maxJobsPerTurn)
 			}
 			l.jobs[level] = queue[count:]
-			if level == priorityNormal {
-				l.callTimes = l.callTimes[count:]
-			}
 			return queue[:count]
 		}
 	}

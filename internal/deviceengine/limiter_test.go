@@ -119,20 +119,6 @@ func TestQueuedWorkEndsAtItsDeadline(t *testing.T) {
 	})
 }
 
-func TestCallDelayIsThatOfTheOldestQueuedCall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		shared := &Shared{limiter: newCPULimiter(1)}
-		shared.limiter.submit(priorityMessages, func() { time.Sleep(3500 * time.Millisecond) })
-		for index, level := range []priority{priorityMessages, priorityNormal, priorityNormal, priorityNormal} {
-			shared.limiter.submit(level, func() {})
-			time.Sleep(time.Second)
-			if expected := time.Duration(index%3) * time.Second; shared.GetCallDelay() != expected {
-				t.Errorf("the delay after %d s is %v, expected %v", index+1, shared.GetCallDelay(), expected)
-			}
-		}
-	})
-}
-
 func TestStartedWorkOutlastsItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

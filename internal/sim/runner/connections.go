@@ -2,7 +2,6 @@ package runner
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -66,11 +65,6 @@ func (w *worker) dialSocket(ctx context.Context, network, address string) (net.C
 	socket, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
-	}
-	// A real device has all ports to itself. Here, sockets in TIME_WAIT would make each connect search
-	// for one for milliseconds, and so sustain a wave of reconnections. See journal/load-generator.md.
-	if err := socket.(*net.TCPConn).SetLinger(0); err != nil {
-		return nil, errors.Join(err, socket.Close())
 	}
 	return countingSocket{socket, &w.receivedBytes}, nil
 }

@@ -15,8 +15,6 @@ import (
 const (
 	maxInFlightOperations  = 200_000
 	reconnectRetryInterval = 5 * time.Millisecond
-	// maxStartLag is the delay beyond which an operation is skipped, so that a slow worker accumulates no backlog.
-	maxStartLag = 5 * time.Second
 )
 
 var errSkipped = errors.New("skipped by a load generator that was behind")
@@ -40,7 +38,7 @@ func (w *worker) runTraffic(ctx context.Context, organization *plan.Organization
 		if !sleepUntil(ctx, scheduled) {
 			break
 		}
-		if lag := time.Since(scheduled) + w.shared.GetCallDelay(); lag > maxStartLag {
+		if lag := time.Since(scheduled); lag > operationTimeout {
 			w.skipOperation(operation, lag)
 			continue
 		}
