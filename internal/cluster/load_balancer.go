@@ -171,7 +171,11 @@ func (b *loadBalancer) shedLeadership(source *loadedNode) bool {
 	return best.destination != nil
 }
 
+// shedReplica sends no snapshot while links are scarce.
 func (b *loadBalancer) shedReplica(source *loadedNode) bool {
+	if slices.ContainsFunc(b.candidates, func(node *loadedNode) bool { return node.hadFullLink }) {
+		return false
+	}
 	var best loadMove
 	limit := b.getMaxOffset()
 	for _, id := range source.shards {

@@ -19,6 +19,10 @@ const (
 	maxLimitedBytes = 512 << 10
 )
 
+// clientReturnTicks is the time in which the clients of a node go back to it after an outage. They fill the
+// leader's link until then. See journal/zone-failover.md.
+const clientReturnTicks = 50
+
 // catchUp is a leader's state for a follower whose appends go through the log reader or the bulk lane.
 // Raft's limit on the bytes in flight bounds it.
 type catchUp struct {
@@ -123,7 +127,7 @@ func (r *replica) selectAppendLane(to ReplicaID, message *raftpb.Message) peer.L
 		return peer.LaneReplication
 	}
 	// A cluster is short of capacity until the preferred leader can take over again.
-	if isPreferred {
+	if isPreferred && f.activeTickCount >= clientReturnTicks {
 		return peer.LaneStream
 	}
 	return peer.LaneBulk

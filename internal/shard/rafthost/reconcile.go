@@ -31,6 +31,7 @@ const (
 // follower is a leader's view of another member.
 type follower struct {
 	silentTickCount   int
+	activeTickCount   int
 	caughtUpTickCount int
 	nextTransferTick  int
 	impairments       impairments
@@ -70,6 +71,10 @@ func (r *replica) reconcile(l *leadership) {
 		}
 		f.isLagging = progress.Match < l.recentCommits[0]
 		f.silentTickCount++
+		f.activeTickCount++
+		if !f.isActive() {
+			f.activeTickCount = 0
+		}
 	})
 	r.replicatedIndex = max(r.replicatedIndex, replicatedIndex)
 	copy(l.recentCommits[:], l.recentCommits[1:])
