@@ -1,0 +1,42 @@
+# Pushing commits without other members' ciphertexts
+
+## Problem
+
+With revocations, the gateways of `zone-loss.toml` sent 172 MB/s instead of 110. That was the difference between fitting the four links that a
+zone's loss leaves, and not fitting. At 30% of the peak it was 1,060 instead of 400 MB/s, or 3.7 KB for each added delivery. A receiver decrypts one ciphertext of 82 bytes.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Compression | Not built. The bytes are ciphertexts |
+| Hold commits for longer | Tried in [push-bytes.md](push-bytes.md). It only moves the bytes |
+| Omit ciphertexts, and authenticate the rest by the GroupInfo's signature | Not built. It needs no new signature, but is made by the committer's *new* key and covers no proposal. A service and a member together could replace another leaf with no event, and the service alone could relabel a removal |
+| Send exactly one ciphertext | Not built. The gateway would need each member's leaf index, which neither its index nor the member rows have |
+| A second signature by the old key. Keep the ciphertexts for parent nodes, and name the user of each leaf by a hash | Chosen. The gateway needs no tree and no new state |
+
+## Result
+
+| | Before | After |
+|---|---|---|
+| `zone-loss.toml` before the fault, to devices: without and with revocations | 111 and 173 MB/s | 114 and 148 MB/s |
+| A pushed commit with one connection for each device | 3.7 KB | 1.7 KB; 1.2 KB in `zone-loss-small.toml` |
+| `zone-loss-small.toml`, failed calls, with this and no other change to delivery | About 135 | 0 and 0 |
+
+These are single runs with different seeds. The rest of an abridged commit is its leaf, the path's public keys and the parents' ciphertexts.
+
+It costs the committer one signature and 66 bytes, and the log 100 bytes and about 6 for each leaf. A receiver verifies as many signatures as before.
+
+## What went wrong
+
+- I first kept the plan only in the event stream. A gateway that returns from a partition reads its records from the store, so it pushed 93 MB/s of complete commits,
+  against 85 MB/s of messages. The plan is now in the epoch's row.
+- Decoding each recipient's leaf was a third of the leader's validation in blank trees. It now reads only the credential.
+- I accepted that a wrong membership tag would lock out only the devices that read the complete commit. A review showed that this is worse than locking out all:
+  no online member notices, so nobody repairs the group, and offline devices lose its messages. The SDK now ignores that tag in any commit with a path.
+- A commit that failed in this form left the records behind it queued, which could stop the device's downloads.
+
+## The checker
+
+A device that applies an abridged commit has no digest of the log's bytes. The checker compares its epoch authenticator, which depends on them through the
+transcript hash, with those of the devices that have.
