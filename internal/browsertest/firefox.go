@@ -27,11 +27,21 @@ user_pref("dom.ipc.processPrelaunch.enabled", false);
 
 var webDriverKeys = map[rune]rune{'\b': '\ue003', '\t': '\ue004', '\r': '\ue006', '\x1b': '\ue00c'}
 
+// replyTimeout lets WaitUntil poll again if a script that raced a navigation gets no reply.
+const replyTimeout = 45 * time.Second
+
 type jsonObject = map[string]any
+
+type commandReply struct {
+	ID             int
+	Error, Message string
+	Result         json.RawMessage
+}
 
 // firefoxDriver uses WebDriver BiDi, which Firefox serves itself.
 type firefoxDriver struct {
 	connection    *websocket.Conn
+	replies       chan commandReply
 	lastCommandID int
 	tabID         string
 }
@@ -41,7 +51,8 @@ func startFirefoxDriver(ctx context.Context, t *testing.T, _ *tls.Config, _ stri
 	connection, _, err := new(websocket.Dialer).DialContext(ctx, url, nil)
 	requireNoError(t, err)
 	context.AfterFunc(ctx, func() { connection.Close() })
-	d := &firefoxDriver{connection: connection}
+	d := &firefoxDriver{connection: connection, replies: make(chan commandReply)}
+	go d.readReplies(ctx)
 	t.Cleanup(func() { _ = d.callMethod("browser.close", jsonObject{}, nil) }) // Otherwise the end of ctx kills it.
 	capabilities := jsonObject{"alwaysMatch": jsonObject{"acceptInsecureCerts": true}}
 	requireNoError(t, d.callMethod("session.new", jsonObject{"capabilities": capabilities}, nil))
@@ -81,15 +92,38 @@ func (d *firefoxDriver) callMethod(method string, parameters jsonObject, result 
 	if err := d.connection.WriteJSON(jsonObject{"id": d.lastCommandID, "method": method, "params": parameters}); err != nil {
 		return err
 	}
-	// The session subscribes to no event, so the next message is the reply.
-	reply := struct {
-		Error, Message string
-		Result         any
-	}{Result: result}
-	if err := d.connection.ReadJSON(&reply); err != nil || reply.Error == "" {
-		return err
+	for timeout := time.After(replyTimeout); ; {
+		select {
+		case <-timeout:
+			return fmt.Errorf("%s: no reply within %v", method, replyTimeout)
+		case reply, isOpen := <-d.replies:
+			switch {
+			case !isOpen:
+				return fmt.Errorf("%s: the connection is closed", method)
+			case reply.ID != d.lastCommandID: // Its command has timed out.
+			case reply.Error != "":
+				return fmt.Errorf("%s: %s: %s", method, reply.Error, reply.Message)
+			case result == nil:
+				return nil
+			default:
+				return json.Unmarshal(reply.Result, result)
+			}
+		}
 	}
-	return fmt.Errorf("%s: %s: %s", method, reply.Error, reply.Message)
+}
+
+func (d *firefoxDriver) readReplies(ctx context.Context) {
+	defer close(d.replies)
+	for ctx.Err() == nil {
+		var reply commandReply
+		if d.connection.ReadJSON(&reply) != nil {
+			return
+		}
+		select {
+		case d.replies <- reply:
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (d *firefoxDriver) navigateTo(url string) error {
