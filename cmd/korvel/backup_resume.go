@@ -13,15 +13,14 @@ import (
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/restore"
-	"korvel.example/korvel/internal/shard"
 )
-
-const ledgerCopyInterval = 250 * time.Millisecond
 
 const unverifiedLedgerAdvice = `No shard was opened. Start the nodes that have the ledgers, or pass their ledger directories with --ledger.
 If they are lost, choose one:
-  --trust-ledger        you know that no revocation is newer than the newest copy
-  --revoke-all-devices  every user of those shards signs in and recovers their account`
+  --revoke-all-devices  Reverses no revocation. Every user of those shards must sign in and recover their account.
+  --trust-ledger        A device that was revoked after the newest copy GETS ITS ACCESS BACK.
+                        Even the copy of "backup ledger --follow" can lack the last moment before the nodes were lost.
+                        Use it only if you know that no device was revoked then.`
 
 func (o *membershipOptions) newBackupResumeCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -31,7 +30,8 @@ func (o *membershipOptions) newBackupResumeCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	directories := flags.StringArray("ledger", nil, "also read the ledgers in `directory`, of a backup or of a stopped node")
-	isTrusted := flags.Bool("trust-ledger", false, "treat the newest copy of each ledger as complete")
+	isTrusted := flags.Bool("trust-ledger", false, 
+		"treat the newest copy of each ledger as complete; a device that was revoked after it gets its access back")
 	revokesAll := flags.Bool("revoke-all-devices", false, "revoke all devices of each shard whose ledger may be incomplete")
 	includesAll := flags.Bool("all-shards", false, "treat every shard as rolled back, even if none is fenced")
 	command.MarkFlagsMutuallyExclusive("trust-ledger", "revoke-all-devices")
@@ -90,15 +90,15 @@ func (o *membershipOptions) newBackupLedgerCommand() *cobra.Command {
 
 // followLedgers prints a line whenever the copy becomes current or stops being so.
 func followLedgers(ctx context.Context, output io.Writer, client *cluster.Node, store *ledger.Store) {
-	for wasCurrent, isFirst := false, true; isFirst || shard.SleepContext(ctx, ledgerCopyInterval); isFirst = false {
-		err := restore.CopyLedgers(ctx, client, store)
+	wasCurrent, isFirst := false, true
+	restore.FollowLedgers(ctx, client, store, func(err error) {
 		now := time.Now().Format(time.RFC3339)
 		if err == nil && !wasCurrent {
 			fmt.Fprintf(output, "%s the copy is current\n", now)
-		} else if err != nil && (wasCurrent || isFirst) && ctx.Err() == nil {
+		} else if err != nil && (wasCurrent || isFirst) {
 			failures := strings.Split(err.Error(), "\n")
 			fmt.Fprintf(output, "%s the copy is not current for %d shards, such as %s\n", now, len(failures), failures[0])
 		}
-		wasCurrent = err == nil
-	}
+		wasCurrent, isFirst = err == nil, false
+	})
 }

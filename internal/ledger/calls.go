@@ -9,7 +9,10 @@ import (
 	"korvel.example/korvel/internal/shard"
 )
 
-const nodeCallTimeout = 10 * time.Second
+const (
+	nodeCallTimeout = 10 * time.Second
+	longPollTimeout = nodeCallTimeout / 2
+)
 
 var (
 	// Control applies a command to a shard, fenced or not, and returns the status after it.

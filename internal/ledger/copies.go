@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -96,4 +97,33 @@ func (c Copies) UpdateStore(ctx context.Context, destination *Store) error {
 		head, err = destination.AppendEntries(ctx, request)
 	}
 	return err
+}
+
+// FollowSource appends each entry of the shard id as soon as source has it, until a call fails.
+func (s *Store) FollowSource(ctx context.Context, id shard.ID, source Source) error {
+	for ctx.Err() == nil {
+		own, err := s.ReadLedger(ctx, newHeadRequest(id))
+		if err != nil {
+			return err
+		}
+		poll := &ledgerpb.ReadRequest{ShardId: uint32(id), AfterIndex: own.Head.LastIndex, IsLongPoll: true}
+		response, err := source.ReadLedger(ctx, poll)
+		entries := response.GetEntries()
+		switch {
+		case err != nil:
+			return err
+		case len(entries) == 0:
+			continue
+		case entries[0].PreviousIndex > poll.AfterIndex:
+			return fmt.Errorf("the source lacks the entry after index %d", poll.AfterIndex)
+		}
+		request := &ledgerpb.AppendRequest{ShardId: poll.ShardId, AfterIndex: poll.AfterIndex, Entries: entries}
+		if head := response.Head; entries[len(entries)-1].Index == head.LastIndex && head.Position >= head.LastIndex {
+			request.Head = head
+		}
+		if _, err := s.AppendEntries(ctx, request); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }

@@ -32,6 +32,8 @@ type Store struct {
 	db    *pebble.DB
 	// shardMutexes maps a shard ID to the *sync.Mutex that orders its appends.
 	shardMutexes sync.Map
+	// appendSignals maps a shard ID to a channel that its next append closes.
+	appendSignals sync.Map
 }
 
 // ErrDamaged means that a file of a Store is corrupt or missing.
@@ -110,7 +112,27 @@ func (s *Store) readHead(shardID uint32) (*ledgerpb.Head, error) {
 }
 
 // ReadLedger implements Source.
-func (s *Store) ReadLedger(_ context.Context, request *ledgerpb.ReadRequest) (*ledgerpb.ReadResponse, error) {
+func (s *Store) ReadLedger(ctx context.Context, request *ledgerpb.ReadRequest) (*ledgerpb.ReadResponse, error) {
+	if !request.IsLongPoll {
+		return s.readEntries(request)
+	}
+	ctx, cancel := context.WithTimeout(ctx, longPollTimeout)
+	defer cancel()
+	for {
+		appended, _ := s.appendSignals.LoadOrStore(request.ShardId, make(chan struct{}))
+		response, err := s.readEntries(request)
+		if err != nil || len(response.Entries) > 0 {
+			return response, err
+		}
+		select {
+		case <-appended.(chan struct{}):
+		case <-ctx.Done():
+			return response, nil
+		}
+	}
+}
+
+func (s *Store) readEntries(request *ledgerpb.ReadRequest) (*ledgerpb.ReadResponse, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	head, err := s.readHead(request.ShardId)
@@ -169,7 +191,11 @@ func (s *Store) AppendEntries(_ context.Context, request *ledgerpb.AppendRequest
 	if err != nil {
 		return nil, err
 	}
-	return head, batch.Commit(pebble.Sync)
+	err = batch.Commit(pebble.Sync)
+	if appended, isAwaited := s.appendSignals.LoadAndDelete(request.ShardId); isAwaited {
+		close(appended.(chan struct{}))
+	}
+	return head, err
 }
 
 // newHeadRequest returns the request for a Head and no entries.

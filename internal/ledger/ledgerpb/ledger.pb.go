@@ -335,9 +335,11 @@ func (x *AppendRequest) GetFirstIndex() uint64 {
 }
 
 type ReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	AfterIndex    uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ShardId    uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	AfterIndex uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	// Delays the response until there is an entry after after_index, for at most a few seconds.
+	IsLongPoll    bool `protobuf:"varint,3,opt,name=is_long_poll,json=isLongPoll,proto3" json:"is_long_poll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,13 @@ func (x *ReadRequest) GetAfterIndex() uint64 {
 		return x.AfterIndex
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetIsLongPoll() bool {
+	if x != nil {
+		return x.IsLongPoll
+	}
+	return false
 }
 
 type ReadResponse struct {
@@ -801,11 +810,13 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\aentries\x18\x03 \x03(\v2\x14.korvel.ledger.EntryR\aentries\x12'\n" +
 	"\x04head\x18\x04 \x01(\v2\x13.korvel.ledger.HeadR\x04head\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
-	"firstIndex\"I\n" +
+	"firstIndex\"k\n" +
 	"\vReadRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
-	"afterIndex\"g\n" +
+	"afterIndex\x12 \n" +
+	"\fis_long_poll\x18\x03 \x01(\bR\n" +
+	"isLongPoll\"g\n" +
 	"\fReadResponse\x12'\n" +
 	"\x04head\x18\x01 \x01(\v2\x13.korvel.ledger.HeadR\x04head\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.korvel.ledger.EntryR\aentries\"\xe6\x01\n" +
