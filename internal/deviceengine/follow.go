@@ -270,7 +270,7 @@ func (g *group) activateState(ctx context.Context, mayAwaitRepair bool) error {
 			return nil
 		} else if view.status == statusLost && view.needsJoin() {
 			continue
-		} else if view.status != statusLost {
+		} else if view.status != statusLost && !view.isEvicted() {
 			if err := g.device.account.sync(ctx); err != nil {
 				return err
 			}

@@ -117,6 +117,11 @@ func (v groupView) isMember() bool {
 	}
 }
 
+// isEvicted reports that the log and the account agree on an eviction, and that no later join is known.
+func (v groupView) isEvicted() bool {
+	return v.status == statusRemoved && v.membership.GetState() == korvelv1.Membership_EVICTED && v.isMember() && !v.needsJoin()
+}
+
 // getLatestJoin returns the sequence of the user's latest known Welcome, creation or external commit.
 func (v groupView) getLatestJoin() uint64 {
 	return max(v.membership.GetJoinSequence(), v.resyncSequence, v.reportedJoin)
