@@ -11,16 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/metadata"
-
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/internal/sim/link"
 	"korvel.example/korvel/internal/sim/sibling"
 	"korvel.example/korvel/internal/sim/stolen"
@@ -259,13 +254,7 @@ func (s *scenario) waitForAgreement(siblings ...*fixture.Device) {
 }
 
 func (s *scenario) dialAdmin() (context.Context, korvelgrpc.AdminClient) {
-	token, err := s.Cluster.SignIn(signin.DevelopmentAdministrator)(s.ctx, "unused")
-	s.requireNoError(err)
-	channel, err := grpc.NewClient(s.Cluster.ClientAddresses()[0],
-		grpc.WithTransportCredentials(credentials.NewTLS(s.Cluster.ClientTLSConfig())))
-	s.requireNoError(err)
-	s.t.Cleanup(func() { channel.Close() })
-	return metadata.AppendToOutgoingContext(s.ctx, "authorization", "Bearer "+token), korvelgrpc.NewAdminClient(channel)
+	return dialAdmin(s.ctx, s.t, s.Cluster)
 }
 
 // revokeAsAdministrator revokes target and returns a function that reads the revocation's status.

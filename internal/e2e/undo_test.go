@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"testing"
@@ -85,6 +87,39 @@ func TestUndoExcludesAccomplicesWithNoMemberOnline(t *testing.T) {
 	invited.Connect()
 	s.verifyDelivery(s.colleague, removed, invited)
 	s.requireListedChanges(client, "ADDED UNDONE", "ADDED UNDONE", others[0], others[1], "REMOVED SUPERSEDED")
+}
+
+func TestUndoInMoreGroupsThanFitOneRequest(t *testing.T) {
+	const batchSize = korvelv1.MaxChangesPerUndo
+	s := newScenario(t, nil)
+	// The longest name makes the largest Admin request.
+	s.laptop = s.startDevice(deviceengine.Enrol, fmt.Sprintf("%0255s", rand.Text()), "laptop", nil)
+	s.user = s.laptop.User()
+	accomplices := []string{s.enrolUser("first").User(), s.enrolUser("second").User()}
+	s.createGroups(2*batchSize + 2)
+	s.requireNoError(fixture.RunParallel(s.ctx, len(s.groups), func(ctx context.Context, index int) error {
+		_, err := s.laptop.AddMembers(ctx, s.groups[index], accomplices...)
+		return err
+	}))
+	s.revokeAsAdministrator(s.laptop)
+	ctx, adminClient := s.dialAdmin()
+	laptopID := s.laptop.ID()
+	client := admin.NewUndoClient(adminClient, s.user, laptopID[:], time.Time{})
+	changes, err := client.ListChanges(ctx)
+	s.requireNoError(err)
+	isSecond := func(change *korvelv1.MembershipChange) bool { return change.User == accomplices[1] }
+	changes, err = client.UndoChanges(ctx, slices.DeleteFunc(changes, isSecond))
+	s.requireNoError(err)
+	for _, change := range changes {
+		if isSecond(change) != (change.State == korvelv1.MembershipChange_UNDOABLE) {
+			t.Fatalf("change is %v, expected only those of %s to be undoable", change, accomplices[1])
+		}
+	}
+	changes, err = client.UndoAllChanges(ctx)
+	s.requireNoError(err)
+	if count := len(undo.SelectByState(changes, korvelv1.MembershipChange_UNDONE)); count != 2*len(s.groups) {
+		t.Fatalf("%d changes are undone, expected %d", count, 2*len(s.groups))
+	}
 }
 
 func TestRollbackReversesNoUndo(t *testing.T) {

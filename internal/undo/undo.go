@@ -2,6 +2,7 @@
 package undo
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -43,7 +44,7 @@ func (c Client) ListChanges(ctx context.Context) (changes []*korvelv1.Membership
 
 // UndoChanges undoes those of selected that are undoable, and returns the new list.
 func (c Client) UndoChanges(ctx context.Context, selected []*korvelv1.MembershipChange) ([]*korvelv1.MembershipChange, error) {
-	return c.undoByGroup(ctx, selected, false)
+	return c.undoInBatches(ctx, selected, false)
 }
 
 // UndoAllChanges is UndoChanges for every change, in one atomic step for each group.
@@ -52,29 +53,32 @@ func (c Client) UndoAllChanges(ctx context.Context) ([]*korvelv1.MembershipChang
 	if err != nil {
 		return nil, err
 	}
-	return c.undoByGroup(ctx, SelectByState(changes, korvelv1.MembershipChange_UNDOABLE), true)
+	return c.undoInBatches(ctx, SelectByState(changes, korvelv1.MembershipChange_UNDOABLE), true)
 }
 
-func (c Client) undoByGroup(
+func compareGroups(a, b *korvelv1.MembershipChange) int {
+	return bytes.Compare(a.GetGroupId(), b.GetGroupId())
+}
+
+func (c Client) undoInBatches(
 	ctx context.Context, selected []*korvelv1.MembershipChange, selectsAll bool,
 ) ([]*korvelv1.MembershipChange, error) {
-	idsByGroup := map[string][][]byte{}
-	for _, change := range selected {
-		if groupID := string(change.GetGroupId()); !selectsAll || idsByGroup[groupID] == nil {
-			idsByGroup[groupID] = append(idsByGroup[groupID], change.GetId())
-		}
+	selected = slices.SortedStableFunc(slices.Values(selected), compareGroups)
+	if selectsAll {
+		selected = slices.CompactFunc(selected, func(a, b *korvelv1.MembershipChange) bool { return compareGroups(a, b) == 0 })
 	}
 	var calls errgroup.Group // An unavailable group does not stop the others.
 	calls.SetLimit(maxConcurrentRequests)
-	for groupID, ids := range idsByGroup {
-		for batch := range slices.Chunk(ids, korvelv1.MaxChangesPerUndo) {
-			calls.Go(func() error {
-				return c.CallUndo(ctx, &korvelv1.UndoMembershipChangesRequest{
-					User: c.User, DeviceKey: c.DeviceKey, SinceUnixMs: c.Since.UnixMilli(),
-					GroupId: []byte(groupID), ChangeIds: batch, All: selectsAll,
-				})
-			})
+	for batch := range slices.Chunk(selected, korvelv1.MaxChangesPerUndo) {
+		request := &korvelv1.UndoMembershipChangesRequest{
+			User: c.User, DeviceKey: c.DeviceKey, SinceUnixMs: c.Since.UnixMilli(), All: selectsAll,
 		}
+		for _, change := range batch {
+			request.GroupIds = append(request.GroupIds, change.GetGroupId())
+			request.ChangeIds = append(request.ChangeIds, change.GetId())
+		}
+		request.GroupIds = slices.CompactFunc(request.GroupIds, bytes.Equal)
+		calls.Go(func() error { return c.CallUndo(ctx, request) })
 	}
 	if err := calls.Wait(); err != nil {
 		return nil, err

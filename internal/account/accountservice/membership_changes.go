@@ -3,6 +3,7 @@ package accountservice
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -92,25 +93,47 @@ func (c deviceCall) listChanges(request *korvelv1.ListMembershipChangesRequest) 
 }
 
 func (c deviceCall) undoChanges(request *korvelv1.UndoMembershipChangesRequest) (*korvelv1.Response, error) {
-	if len(request.GroupId) != korvelv1.GroupIDBytes || len(request.ChangeIds) > korvelv1.MaxChangesPerUndo {
+	if len(request.GroupIds) == 0 || max(len(request.GroupIds), len(request.ChangeIds)) > korvelv1.MaxChangesPerUndo {
 		return nil, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT,
-			"group_id has %d bytes and change_ids %d elements, expected %d and at most %d",
-			len(request.GroupId), len(request.ChangeIds), korvelv1.GroupIDBytes, korvelv1.MaxChangesPerUndo)
+			"group_ids has %d elements and change_ids %d, expected 1 to %d and at most as many",
+			len(request.GroupIds), len(request.ChangeIds), korvelv1.MaxChangesPerUndo)
+	}
+	for index, id := range request.GroupIds {
+		if len(id) != korvelv1.GroupIDBytes {
+			return nil, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT,
+				"group_ids[%d] has %d bytes, expected %d", index, len(id), korvelv1.GroupIDBytes)
+		}
 	}
 	query, err := c.authorizeChangeQuery(request.DeviceKey, request.SinceUnixMs)
 	if err != nil {
 		return nil, err
 	}
-	query.Undo = request
-	destination := servicepb.LocateGroup(c.router.Layout(), request.GroupId)
+	var calls errgroup.Group
+	var removedUserCount atomic.Uint32
+	for _, id := range request.GroupIds {
+		query := query.CloneVT()
+		query.Undo = &korvelv1.UndoMembershipChangesRequest{GroupIds: [][]byte{id}, ChangeIds: request.ChangeIds, All: request.All}
+		calls.Go(func() error {
+			count, err := c.undoInGroup(id, query)
+			removedUserCount.Add(count)
+			return err
+		})
+	}
+	err = calls.Wait()
+	reply := &korvelv1.UndoMembershipChangesResponse{RemovedUserCount: removedUserCount.Load()}
+	return &korvelv1.Response{Body: &korvelv1.Response_Undo{Undo: reply}}, err
+}
+
+func (c deviceCall) undoInGroup(groupID []byte, query *servicepb.ChangeQuery) (removedUserCount uint32, _ error) {
+	destination := servicepb.LocateGroup(c.router.Layout(), groupID)
 	reply, err := servicepb.UndoChanges.Call(c.ctx, c.router, destination, query)
 	if err != nil {
-		return nil, korvelv1.Errorf(korvelv1.Error_OUTCOME_UNKNOWN, "shard %s has not confirmed the undo: %v", destination, err)
+		return 0, korvelv1.Errorf(korvelv1.Error_OUTCOME_UNKNOWN, "shard %s has not confirmed the undo: %v", destination, err)
 	}
 	if reply.RemovedUserCount > 0 {
 		_, err = c.proposeAsCaller(&accountpb.Command{Body: &accountpb.Command_RecordUndo{RecordUndo: &accountpb.RecordUndo{
-			DeviceKey: request.DeviceKey, GroupId: request.GroupId, RemovedUserCount: reply.RemovedUserCount,
+			DeviceKey: query.DeviceKey, GroupId: groupID, RemovedUserCount: reply.RemovedUserCount,
 		}}})
 	}
-	return &korvelv1.Response{Body: &korvelv1.Response_Undo{Undo: reply}}, err
+	return reply.RemovedUserCount, err
 }

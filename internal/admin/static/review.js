@@ -8,7 +8,8 @@ import {
 import { callApi } from "./session.js";
 
 const maxListedChanges = 200;
-const maxChangesPerUndo = 64;
+const maxChangesPerUndo = 24;
+const maxConcurrentRequests = 6;
 // A list asks every group shard, so it is read less often than the page polls.
 const listLifetimeMs = 10000;
 
@@ -37,16 +38,19 @@ async function fetchChanges(query) {
 }
 
 async function undoChanges(query, changes, all) {
-  try {
-    for (const [groupId, groupChanges] of Map.groupBy(changes, (change) => change.groupId)) {
-      const ids = all ? [] : groupChanges.map((change) => change.id);
-      do {
-        await callApi("UndoMembershipChanges", { ...query, groupId, all, changeIds: ids.splice(0, maxChangesPerUndo) });
-      } while (ids.length > 0);
+  const groups = [...Map.groupBy(changes, (change) => change.groupId).values()];
+  const remaining = groups.flatMap((groupChanges) => (all ? groupChanges[0] : groupChanges));
+  const sendBatches = async () => {
+    while (remaining.length > 0) {
+      const batch = remaining.splice(0, maxChangesPerUndo);
+      const groupIds = [...new Set(batch.map((change) => change.groupId))];
+      await callApi("UndoMembershipChanges", { ...query, groupIds, all, changeIds: batch.map((change) => change.id) });
     }
-  } finally {
-    cachedList = undefined;
-  }
+  };
+  const results = await Promise.allSettled(Array.from({ length: maxConcurrentRequests }, sendBatches));
+  cachedList = undefined;
+  const failure = results.find((result) => result.status === "rejected");
+  if (failure) throw failure.reason;
 }
 
 function confirmUndo(query, changes, all) {

@@ -2,6 +2,7 @@ package groupservice
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"korvel.example/korvel/internal/group"
@@ -34,7 +35,7 @@ func newChangeLogHandler[Out any](
 func (s *service) undoChanges(
 	ctx context.Context, query *servicepb.ChangeQuery,
 ) (*korvelv1.UndoMembershipChangesResponse, error) {
-	id, err := group.ParseID(query.Undo.GetGroupId())
+	id, err := group.ParseID(slices.Concat(query.Undo.GetGroupIds()...)) // The account sends one group at a time.
 	if err != nil {
 		return nil, err
 	}

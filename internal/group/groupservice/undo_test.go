@@ -46,7 +46,7 @@ func (f *fixture) requireChanges(query *servicepb.ChangeQuery, expected ...strin
 // requireUndo undoes the additions of users, or all if there are none.
 func (f *fixture) requireUndo(query *servicepb.ChangeQuery, expectedCount uint32, users ...string) {
 	f.Helper()
-	query.Undo = &korvelv1.UndoMembershipChangesRequest{GroupId: f.id[:], All: len(users) == 0}
+	query.Undo = &korvelv1.UndoMembershipChangesRequest{GroupIds: [][]byte{f.id[:]}, All: len(users) == 0}
 	for _, change := range f.listChanges(query) {
 		if slices.Contains(users, change.User) {
 			query.Undo.ChangeIds = append(query.Undo.ChangeIds, change.Id)

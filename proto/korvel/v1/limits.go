@@ -23,5 +23,5 @@ const (
 // MessageEpochWindow is the number of epochs by which an application message may lag its group.
 const MessageEpochWindow = 3
 
-// MaxChangesPerUndo bounds UndoMembershipChangesRequest.change_ids.
-const MaxChangesPerUndo = 64
+// MaxChangesPerUndo bounds group_ids and change_ids, so that an UndoMembershipChangesRequest fits the Admin API's 1 KiB.
+const MaxChangesPerUndo = 24

@@ -360,15 +360,16 @@ func (x *ListMembershipChangesResponse) GetNextCursor() []byte {
 	return nil
 }
 
-// UndoMembershipChangesRequest undoes changes of one group. It skips those that are not UNDOABLE.
+// UndoMembershipChangesRequest undoes changes, in one step for each group. It skips those that are not UNDOABLE.
+// The failure of one group does not stop the others.
 type UndoMembershipChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These three fields are as in ListMembershipChangesRequest.
 	User        string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	DeviceKey   []byte `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
 	SinceUnixMs int64  `protobuf:"varint,3,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
-	GroupId     []byte `protobuf:"bytes,4,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	// At most 64.
+	// At most 24 of each.
+	GroupIds  [][]byte `protobuf:"bytes,4,rep,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
 	ChangeIds [][]byte `protobuf:"bytes,5,rep,name=change_ids,json=changeIds,proto3" json:"change_ids,omitempty"`
 	// Selects every change, including any that an added user has made since the list was read.
 	All           bool `protobuf:"varint,6,opt,name=all,proto3" json:"all,omitempty"`
@@ -427,9 +428,9 @@ func (x *UndoMembershipChangesRequest) GetSinceUnixMs() int64 {
 	return 0
 }
 
-func (x *UndoMembershipChangesRequest) GetGroupId() []byte {
+func (x *UndoMembershipChangesRequest) GetGroupIds() [][]byte {
 	if x != nil {
-		return x.GroupId
+		return x.GroupIds
 	}
 	return nil
 }
@@ -530,13 +531,13 @@ const file_proto_korvel_v1_membership_change_proto_rawDesc = "" +
 	"\x1dListMembershipChangesResponse\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.korvel.v1.MembershipChangeR\achanges\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursor\"\xc1\x01\n" +
+	"nextCursor\"\xc3\x01\n" +
 	"\x1cUndoMembershipChangesRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\"\n" +
-	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\x12\x19\n" +
-	"\bgroup_id\x18\x04 \x01(\fR\agroupId\x12\x1d\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\x12\x1b\n" +
+	"\tgroup_ids\x18\x04 \x03(\fR\bgroupIds\x12\x1d\n" +
 	"\n" +
 	"change_ids\x18\x05 \x03(\fR\tchangeIds\x12\x10\n" +
 	"\x03all\x18\x06 \x01(\bR\x03all\"M\n" +

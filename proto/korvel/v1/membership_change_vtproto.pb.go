@@ -119,10 +119,14 @@ func (m *UndoMembershipChangesRequest) CloneVT() *UndoMembershipChangesRequest {
 		copy(tmpBytes, rhs)
 		r.DeviceKey = tmpBytes
 	}
-	if rhs := m.GroupId; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.GroupId = tmpBytes
+	if rhs := m.GroupIds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.GroupIds = tmpContainer
 	}
 	if rhs := m.ChangeIds; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -397,12 +401,14 @@ func (m *UndoMembershipChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int,
 			dAtA[i] = 0x2a
 		}
 	}
-	if len(m.GroupId) > 0 {
-		i -= len(m.GroupId)
-		copy(dAtA[i:], m.GroupId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GroupId)))
-		i--
-		dAtA[i] = 0x22
+	if len(m.GroupIds) > 0 {
+		for iNdEx := len(m.GroupIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.GroupIds[iNdEx])
+			copy(dAtA[i:], m.GroupIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GroupIds[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if m.SinceUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceUnixMs))
@@ -561,9 +567,11 @@ func (m *UndoMembershipChangesRequest) SizeVT() (n int) {
 	if m.SinceUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceUnixMs))
 	}
-	l = len(m.GroupId)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.GroupIds) > 0 {
+		for _, b := range m.GroupIds {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.ChangeIds) > 0 {
 		for _, b := range m.ChangeIds {
@@ -1236,7 +1244,7 @@ func (m *UndoMembershipChangesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GroupId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupIds", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -1263,10 +1271,8 @@ func (m *UndoMembershipChangesRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.GroupId = append(m.GroupId[:0], dAtA[iNdEx:postIndex]...)
-			if m.GroupId == nil {
-				m.GroupId = []byte{}
-			}
+			m.GroupIds = append(m.GroupIds, make([]byte, postIndex-iNdEx))
+			copy(m.GroupIds[len(m.GroupIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
