@@ -30,7 +30,7 @@ func (o *membershipOptions) newBackupResumeCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	directories := flags.StringArray("ledger", nil, "also read the ledgers in `directory`, of a backup or of a stopped node")
-	isTrusted := flags.Bool("trust-ledger", false, 
+	isTrusted := flags.Bool("trust-ledger", false,
 		"treat the newest copy of each ledger as complete; a device that was revoked after it gets its access back")
 	revokesAll := flags.Bool("revoke-all-devices", false, "revoke all devices of each shard whose ledger may be incomplete")
 	includesAll := flags.Bool("all-shards", false, "treat every shard as rolled back, even if none is fenced")
