@@ -38,3 +38,52 @@ are now weighed by their expected bytes, and calls with small replies run 1,024 
 | Reconnect and read 50,000 messages, bound by the link's rate | 5,303 | 5,321 |
 | Create a group of 1,300, claims included | 942 | 594 |
 | Link, unchanged: it downloads 128 trees at a time | 2,359 | 2,169 |
+
+## Undo, eviction, restore and the help desk
+
+```
+go test ./internal/e2e -run '^$' -bench 'Incident|ManyUsers' -benchtime 1x -round-trip 50ms
+```
+
+The device and the administrator have a 50 ms round trip and 50 Mbit/s. The backup and quota commands use loopback. The machine had 32 cores and a
+load average of 60 to 290. One run each, after the fixes below.
+
+| ms | 150 groups | 3,000 groups |
+|---|---|---|
+| `Send`; `SendWithKey` with a new key; with a used one | 55; 54; 54 | 63; 58; 58 |
+| A woken phone opens its store, syncs and reads one message | 326 | 347 |
+| Rejoin every group after an eviction, and read a message from escrow in each | 1,513 | 12,116 |
+| Count the thief's changes, one in each group; list them | 53; 55 | 55; 261 |
+| Undo half of them as the owner; as an administrator | 116; 119 | 568; 680 |
+| `backup create`; `verify`; `restore` of three nodes; `resume` | 75; 1; 226; 223 | 397; 3; 581; 540 |
+| First `Send` after the restore, with the reconnection and a rebuild | 805 | 878 |
+| A later `Send` that rebuilds its group | 589 | 591 |
+| Send to every group, 64 at a time | 2,326 | 32,672 |
+
+| ms | 100 users | 10,000 users |
+|---|---|---|
+| Search, with up to 1,000 results | 53 | 60-67 |
+| Look up a name in another case | 54 | 61 |
+| Read the whole audit log in pages of 1,000 | 56 | 859 |
+| Set a quota; enrol in another organization, on loopback | 22; 18 | 22; 21 |
+
+`korvel dev` was ready in 1.1 s on the data of 20,000 users that 169307f had written. The first `korvel admin users`, which builds the
+name index, took 123 ms, and the second 39 ms. `korvel backup create` copied those 157 MB in 1.0 s.
+
+Two operations waited for round trips that they did not need. Three alternating runs with 3,000 groups:
+
+| ms | Before | After |
+|---|---|---|
+| Undo 1,500 changes as the owner | 3,372; 3,283; 3,098 | 778; 717; 568 |
+| The same as an administrator | 6,870; 6,107; 5,883 | 829; 963; 680 |
+| Rejoin and read escrow | 20,633; 20,618; 19,611 | 13,907; 12,647; 12,116 |
+
+**Undo** made a request for each group: 32 at a time in the SDK, 16 over gRPC, and one at a time in the console, which would have
+needed 150 s for 3,000 groups. More concurrency would have helped only the SDK, because a gRPC connection has 16 streams. A request now names
+24 groups, about as many as fit an Admin request. The console was not timed.
+
+**A rejoin** synced the account for each group, although the device already knew of the eviction. Seven round trips remain for each group,
+and the background window runs 128 tasks. A larger window was not tried: it bounds the bytes behind which a `Send` waits.
+
+A rebuild takes 11 round trips, and was left alone. In one run, while the load average rose from 10 to 270, the first two sends after the restore
+took 13 and 6 s, and sending to every group 96 s. Eight later runs of those two sends stayed under 1 s, and the cause was not found.

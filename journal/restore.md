@@ -137,6 +137,20 @@ machines restored it and resumed from the copy of `backup ledger --follow`. They
 failed, and latency was normal 15 s later. The first run broke P9: a removal 220 ms before the kill was not in the copy, and
 the simulator's devices have no store, so none repeated it. A device without a store now keeps the removals in memory.
 
+## The lag of the copy beside the backups
+
+`backup ledger --follow` asked all nodes four times a second, and each round waited for every node, for up to 10 s. So the copy
+was furthest behind while machines were failing. It now keeps one long poll at each voter of each shard. A comparison with all nodes,
+once a second, finds the voters and says whether the copy is current.
+
+| From the reply to a revocation until the copy has it, on loopback; three alternating runs of 15 | Medians | Maximum |
+|---|---|---|
+| Four polls a second | 158, 140 and 141 ms | 237 ms |
+| Long polls | Under 0.1 ms: the entry was nearly always there already | 0.4 ms |
+
+A distant copy still lags by up to a round trip. Only an acknowledgement that waits for the copy would close that gap, and it would make
+every revocation depend on one more machine. So `resume` refuses the copy by default, and says what `--trust-ledger` risks.
+
 ## Planted bugs
 
 All on `workloads/restore.toml`, which shows no violation without them.
