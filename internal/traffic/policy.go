@@ -70,7 +70,7 @@ var policies = [kindCount]Policy{
 	KindSubscription:   {Interactive, subscriptionPool, 1, 8, 30 * second, false, WindowPolicy{}},
 	KindLongPoll:       {Interactive, longPollPool, 4, 8, 30 * second, false, WindowPolicy{}},
 	// Messages are cheap only in batches, so a lower target or minimum costs throughput.
-	KindMessage: {Interactive, ordinaryPool, 1, 8, 60 * second, true, newRequestWindow(75*millisecond, 16)},
+	KindMessage: {Interactive, ordinaryPool, 1, 8, 60 * second, true, newRequestWindow(150*millisecond, 32)},
 	KindRead:    {Interactive, ordinaryPool, 1, 8, 30 * second, false, newRequestWindow(150*millisecond, 16)},
 	KindWrite:   {Interactive, ordinaryPool, 1, 8, 30 * second, false, newRequestWindow(300*millisecond, 16)},
 	// A commit that has waited for long has probably lost its epoch.
