@@ -45,3 +45,8 @@ in an epoch of its own. It now starts from the tree after such a commit. A propo
 
 A sibling that had already fallen back to its own commit still resynced, if the log reached it before the account's push: 2 of 70 test runs under load, and 20 of 20 with that
 push withheld. It now takes its leaf's revocation count from the malformed commit's proposals.
+
+## Invitations that were ignored
+
+In `phones.toml`, users of 150 groups took 1.1 s, except that one or two large groups often took up to 2.6 s. A trace showed that their invited members gave up at once. Each lacked an
+earlier commit, presumably one that waited in its connection's backlog, which an invitation overtakes. The member now fetches it. The maximum of ten users fell to 1.1 s.

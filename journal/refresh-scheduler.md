@@ -9,26 +9,13 @@ state from which to choose between a commit and a delegation (`delegation.md`).
 
 Package `deviceengine/refresh` takes events and returns actions, one for each attempt. Its tests are scripts and seeded random interleavings.
 
-Groups now go by descending size, where they went by ID, so the slowest start first and a helper begins with the small ones.
+Groups go by descending size, so the slowest start first and a helper begins with the small ones.
 
 A tree's shape is unknown until it is loaded. So an attempt carries a limit on ciphertexts: the device counts its copath up to that limit, and
-delegates above it. The limit is the highest with which the device's own commits end no later than delegating everything would. It follows the
-measured CPU time for each byte, the rate of the send queue, how blank the trees were, the other siblings' share, and the time and success of
-delegations. A delegation window follows the committers' latency, and the device commits in small groups while that is full.
+delegates above it. With a round trip of 50 ms the limit starts at 237. It halves for each 32 ms by which the siblings are behind a pace of 280 µs a group.
+Only time with unsent requests counts. [sibling-cpu.md](sibling-cpu.md) has the timeline, the roofline and the results.
 
-## Roofline
-
-| Case | Serial steps | Work | Sum |
-|---|---|---|---|
-| Laptops, 3,000 groups, commits | Report and last commit: 2 round trips and 3 log writes, 0.14 s | 7.2 MB over two uplinks, 0.58 s | 0.72 s |
-| Laptop, 150 groups, commits | The same | 0.07 s | 0.21 s |
-| Laptop, 150 groups, any delegated | The same, and the committer's reservation and commit, 0.25 s | 0.03 s | 0.28 s |
-| Cold phone, 3,000 groups | TCP, TLS, WebSocket with Hello, authentication with report: 0.48 s. Last delegation 0.24 s | 2,200 proposals of 0.33 ms and 800 commits of 1.3 ms on 2 cores, 0.9 s; about 1.6 MB, 1.6 s | 2.3 s |
-
-Opening the store takes 10 to 35 ms and overlaps the dial. The heads were requested after the authentication's response, which was a fifth round trip. They now
-travel with the report: with 150 groups the first attempt starts at 525 ms instead of 598. With 3,000 it starts at 640 to 690 ms instead of 780; the gateway loads the user's groups meanwhile.
-
-## What failed
+## The first policy
 
 Each figure is from one run. Separate machines had three nodes of 8 cores.
 
@@ -49,47 +36,13 @@ Each figure is from one run. Separate machines had three nodes of 8 cores.
 With the first policy `phones.toml` took 2.9 s and, for 150 groups, at most 1.1 s on the idle machine, sealed after 0.65 s. On separate machines it took 3.3 and 2.7 s, where two committers
 timed out in a group of 2,000. The stale sibling of `siblings.toml`, 20,000 commits behind, took 1.6 s.
 
-## The present policy
+## The second policy: a cost model
 
-These runs had a raised priority on a machine with a load average of 80 to 200.
+It estimated the CPU time for each byte, the rate of the send queue, how blank the trees were, the other siblings' share and the time of a delegation,
+and it had a window of delegations that followed the committers' latency. e4f1990 has it.
 
-| Workload | Result |
-|---|---|
-| `headline.toml` with half its users and messages, one run | 3,000 groups: 1.07 s, against 1.28 with the first policy. Six users of 150: median 234 and maximum 269 ms, against 322 and 375. Nothing delegated. Peak RSS 107 and 113 MB |
-| `BenchmarkSeal`, p99 of 300 sends | 118, 121, 165 ms |
-| `testdata/refresh.toml` with no traffic and almost nobody online, alternating | 894, 1,054, 1,530 ms, against 809, 858, 832 with 169307f |
-
-The last row is a regression, of which 10 to 15 ms precede the acknowledgement. The guess was that a helper's small commits leave its uplink idle. Mixing the sizes up to 64 members
-showed no gain above the noise (1,188, 1,537 and 909 ms, against 903 and 1,430), and was dropped. The cause was not found.
-
-## A recall is bound by the leaders
-
-With the present policy `recall.toml` took 23 s at the median and 28.6 s at most on separate machines, one of which lost a quarter of its CPU time to its host. Another node led 13 shards, and
-used over 6 of its 8 cores while its gateway answered about 1,500 handshakes a second. No profile was taken. By the code, each group with a waiting sender called the account and read the row of
-every stale user four times a second, and each waiter scanned those users at every wake-up. An inquiry now covers one working user, and a waiter reuses its list.
-
-The gain is not known. One run on a machine with a load average of up to 270 took 21 and 26 s, with no violation.
-
-## What a delegation costs the others
-
-`go test ./mls -run xxx -bench 'Delegation$'`: 111 members, a random committer, means of 8 trees. The machine was overloaded, so only the ratios of the times count.
-
-| Members who have committed | A bystander receives, commit and delegation | Its processing time | Mean next commit |
-|---|---|---|---|
-| None | 6,054 and 7,192 B | 2.1 times | 4,720 and 5,305 B |
-| 6 | 2,907 and 3,901 B | 1.4 times | 2,331 and 2,864 B |
-| All | 1,175 and 1,862 B | 1.9 times | 1,158 and 1,350 B |
-
-## Memory
-
-A sibling's live heap peaks at 20 to 32 MB, with the write queue as its largest part, and up to 13 MB of stacks belonged to about 1,200 goroutines. The queue now
-holds 4 MB instead of 16, and the commits that others made are requested in batches after the refresh, with no goroutine for each group. Together, in two different runs of `siblings.toml`,
-peak RSS went from 119-176 MB to 113-129. In `headline.toml` it is 130-150 MB. Each figure includes 51 MB of the simulator's executable. The two changes were not measured apart.
-
-## The present policy on separate machines
-
-Three pairs of `headline.toml`, 169307f against e6bded6, each pair on its own 16 machines with seeds 820 to 822 and set-up through the API.
-The second pair ran the new code first. The newer simulator's siblings use the durable inbox. Hosts stole up to 1.8 cores of a node.
+Three pairs of `headline.toml`, each pair on its own 16 machines with seeds 820 to 822 and set-up through the API. Siblings shared their machines with
+background devices. The second pair ran the new code first. The newer simulator's siblings use the durable inbox. Hosts stole up to 1.8 cores of a node.
 
 | | 169307f | e6bded6 |
 |---|---|---|
@@ -99,9 +52,47 @@ The second pair ran the new code first. The newer simulator's siblings use the d
 | Probe's acknowledgement p99 during revocations | 46; 46; 66 ms | 34; 39; 84 ms |
 | Server cores | 4.6; 4.3; 4.8 | 4.5; 5.1; 5.7 |
 
-So revocation is no faster, and nothing was delegated. In two of the new runs a node judged itself slow during set-up and moved its work away.
-In the one that we examined, it began the measured phase with 9 sessions.
+Nothing was delegated there, and `phones.toml` took 9.2 and 11.0 s. Its rate of 140 groups a second fitted a delegation window at its minimum, which was our guess. A trace of
+the scheduler's events showed another cause. The model judged a group with a waiting sender by itself, and one commit alone is faster than one delegation. But 150 such
+groups arrived each second, and their commits filled the phone's link.
 
-The policy also lost most of the phone's gain: `phones.toml` took 9.2 s with 1,481 delegations, against 3.3 s and 2,019 with the first policy (one run each, other seeds).
-It finished 973 groups in 7.7 s and the other 2,027 in 1.5 s. A rate of 140 a second fits a delegation window at its minimum of 64; we did not trace it.
-`recall.toml` took 13.1 s, against 28.6 s before 3bc8dce on worse hosts.
+## A recall is bound by the leaders
+
+With the cost model `recall.toml` took 23 s at the median and 28.6 s at most on separate machines, one of which lost a quarter of its CPU time to its host. Another node led 13 shards, and
+used over 6 of its 8 cores while its gateway answered about 1,500 handshakes a second. No profile was taken. By the code, each group with a waiting sender called the account and read the row of
+every stale user four times a second, and each waiter scanned those users at every wake-up. An inquiry now covers one working user, and a waiter reuses its list.
+
+The gain is not known. One run on a machine with a load average of up to 270 took 21 and 26 s, with no violation. On separate machines 3bc8dce then took 13.1 s, on better hosts.
+
+## The pace
+
+One measured lag replaced the model's five estimates, its window and its second queue. A group with a waiting sender gets four times the limit. `phones.toml` then took 2.6 s.
+
+The pace was chosen on `headline.toml` cut to 29 s, with four users of 3,000 groups on two machines of their own. Each cell is one run. The first two rows had the same machines and seed.
+The third had others, and also the savings of CPU time in `sibling-cpu.md`.
+
+| Time for each group | Done, s | Proposals of both siblings | With `tree_fill = 0` |
+|---|---|---|---|
+| 180 µs | 1.48, 1.41, 1.01, 1.41 | 1,800-3,000 | 1.51, 1.33, 1.41, 1.33 |
+| No limit | 1.47, 1.37, 0.91, 1.63; again 1.01, 1.34, 0.97, 1.23 | 0 | |
+| 280 µs, and 300 ms of allowance for a helper | 1.04, 0.94, 0.96, 0.94 | 70-180 | 1.27, 1.16, 1.14, 1.18 |
+
+Three nodes and the simulated members complete about 2,500 delegations a second, and two laptops make 5,000 commits. So a faster pace only moves the queue.
+Both siblings also delegated the same 1,100 to 2,300 groups, because neither sees the other's proposals in flight. That is the reason for the allowances.
+
+The lag cannot tell a slow device from a machine that starves the committers too. On one overloaded host, 500 to 1,600 delegations of a revocation timed out before the device stopped making them.
+
+## What a delegation costs the others
+
+`go test ./internal/e2e -run xxx -bench RefreshCost -benchtime 1x`: 100 quiet groups of 111 members, half of them connected. Means for one group, ranges of two runs on a loaded machine.
+
+| | Blank tree, commit | Delegation | Six filled paths, commit | Delegation |
+|---|---|---|---|---|
+| A bystander receives | 1,011 B | 1,575 B | 1,198 B | 1,761 B |
+| Its CPU time | 0.40-0.46 ms | 0.56-0.59 ms | 0.38-0.40 ms | 0.48-0.51 ms |
+| Its first send, with a round trip of 50 ms | 146 ms | 148-156 ms | 133-149 ms | 135-143 ms |
+| Its second send | 61-62 ms | 60-62 ms | 64-67 ms | 64-66 ms |
+| Another member's next commit | 6,525 B | 6,476-6,521 B | 2,680 B | 2,721-2,727 B |
+| CPU time of the three nodes | 2.9-4.6 ms | 5.9-7.2 ms | 1.9-2.5 ms | 4.7-5.0 ms |
+
+The first send pays for the held commit, whoever made it. The next commit does not grow, because the committer is a neighbor in the tree. With a random committer it grew by 12 to 23%.
