@@ -18,7 +18,7 @@
 | | One node with a tenth of its traffic: slowest acknowledgement of the probe | 5.1 s | 4.0 s | |
 | Sends follow the push lag | Small links: deliveries a second after 40 s. This was the earlier pause | 2,180 | 770 | Yes |
 | Clients leave a node whose pushes lag | Small links: failed calls. The slow-node detector was off too | 1,499 | 1,004 | **Deleted** |
-| Request windows and preemption | Cores: median revocation. Off, only 8,192 messages were in flight | 0.44 s | 1.02 s | Yes |
+| Request windows and preemption | Cores: median revocation. Off, only 8,192 messages were in flight | 0.64 s | 0.85 s | Yes |
 | Preemption of processors | Cores, one revocation in 2 s: median | 0.48 s | 0.80 s | Yes |
 | Preemption of the link | Links: median revocation; MB/s to devices | 0.77 s; 9.2 | 0.99 s; 9.4 | Yes |
 | One start in eight for the newest request | Links: messages served. With seven in eight, 26,036 against 25,059 | 26,434 | 26,636 | Only because clients report their own ages |
@@ -66,7 +66,7 @@ and the fewest cores exclude each other, and we chose the cores.
 
 The loss is real and is not recovered. The benchmark's sessions never subscribe, so 169307f did no work for pushes in it. Now every replica keeps a log of events, and
 gateways keep their indexes current. In a profile of the closed loop, streams take 6% of a node, events 4%, screening before Raft (P8) with its hints 3%, and the row cache 1.5%.
-The windows' short queues cost about a tenth more at saturation.
+The last four rows had a target of 75 ms for messages, which cost about a tenth more at saturation and was not kept ([triple-load.md](triple-load.md)).
 
 Growing the event log's slices was 28% of a node's allocated bytes, and they are now presized. Always pacing the reads of streams gave 2.94, 3.43 and 3.82 cores. That is within the noise, and would
 delay the pushes of a quiet gateway, so it was not kept.

@@ -126,6 +126,8 @@ messages/s), probably because socket buffers absorbed the backlog before the gat
 
 # Classes, and one control law
 
+[triple-load.md](triple-load.md) and [controllers.md](controllers.md) continue this entry.
+
 The windows above bounded requests, not bytes. On full links the cluster collapsed ([full-links.md](full-links.md)):
 `workloads/zone-loss-small.toml` fell to no messages at all. Unless stated otherwise, a figure below is one run of that workload
 on a host with a load average of 70 to 230, so only large differences mean anything.

@@ -45,7 +45,7 @@ Single runs on three machines of 4 cores, with 2,650 connections and 2,000 messa
 | Syncs of 35 ms instead of 2.3, timed from the start of traffic | 3.8 s | They stay |
 | Syncs of 4.5 ms instead of 0.8 | They stay | They stay |
 
-No other node became slow in those runs, nor any node in the overloads of [overload.md](overload.md). A lowered clock rate is tested only in the model.
+No other node became slow in those runs, nor any node in the overloads of [triple-load.md](triple-load.md). A lowered clock rate is tested only in the model.
 With a tenth of its *traffic* as bandwidth, a node on one machine lost its elections before the detector fired, and latency was normal after 6 s.
 
 The first two runs showed another cause of uneven leaderships. The load balancer took the emptied node for an idle one, and gave it 12 of 25

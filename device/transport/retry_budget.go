@@ -10,7 +10,7 @@ const (
 	maxRetryTokens = 16
 	// A session whose calls all fail earns one retry in retryTokenInterval. After a larger retry that takes as long
 	// as retryBytesPerSecond implies, up to maxRetryTokenInterval. A node cannot give its peers' packets priority
-	// over those of devices, so repeated uploads must not fill its link (journal/overload.md).
+	// over those of devices, so repeated uploads must not fill its link (journal/triple-load.md).
 	retryTokenInterval    = 250 * time.Millisecond
 	maxRetryTokenInterval = 3 * time.Second
 	retryBytesPerSecond   = 256

@@ -22,5 +22,5 @@
 // Overload creates no work. A request waits instead of being refused while its pool has space, because
 // its device would only upload it again. It is dropped before it starts once its deadline has passed or
 // its session has ended, and the deadline travels with it to the leader. Retries have a budget in the
-// router and in the SDK. See journal/overload.md.
+// router and in the SDK. See journal/overload.md and journal/triple-load.md.
 package flowcontrol
