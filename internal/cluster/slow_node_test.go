@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -29,6 +30,26 @@ func TestLeadershipsLeaveASlowDisk(t *testing.T) {
 		verdict := node.speed.verdict.Load()
 		return verdict.HasSlowResource() && node.host.GetStatistics().LeaderCount == 0, verdict
 	})
+}
+
+func TestGroupShardsOfAnUnavailableLeaderSpreadEvenly(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, func(config *Config) { config.Layout.GroupShardCount = 12 })
+	waitForLeaderCount := func(expectedCount int) {
+		waitUntil(t, fmt.Sprintf("node 1 leads %d group shards", expectedCount), func() (bool, any) {
+			ledShards := slices.DeleteFunc(c.template.Layout.ListShards(shard.KindGroup), func(id shard.ID) bool {
+				_, term := c.machines[1].node.host.GetLeader(id)
+				return term == 0
+			})
+			return len(ledShards) == expectedCount, ledShards
+		})
+	}
+	c.killNode(3)
+	c.machines[2].node.host.HandOverLeadership(t.Context())
+	waitForLeaderCount(12)
+	c.killNode(2)
+	c.startNode(2)
+	waitForLeaderCount(6)
 }
 
 func TestNodeIsComparedWithTheNextPeersOfItsRole(t *testing.T) {

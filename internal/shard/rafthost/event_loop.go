@@ -39,6 +39,8 @@ type eventLoop struct {
 	outbox          map[outboxKey][]byte          // encoded Raft messages
 	stagedSnapshots map[uint64]*stagedSnapshot    // by transfer ID
 	exports         map[uint64]chan exportRequest // by export ID
+	// ledGroupShardCount is updated at each tick, for spreadLeadership.
+	ledGroupShardCount, nextSpreadTick int
 	// roundTimer delays the next Raft round, and writeTimer the next log write.
 	roundTimer, writeTimer batchTimer
 	// appliersDone holds, for each shard, a channel that closes when its newest
@@ -172,14 +174,18 @@ func (h *Host) runLogWriter() {
 func (h *Host) tickReplicas() {
 	h.loop.tickCount++
 	silentLeaders := map[shard.NodeID]struct{}{}
-	isCongested := h.isLogWriteOlderThan(1)
+	isCongested, ledGroupShardCount := h.isLogWriteOlderThan(1), 0
 	for _, r := range h.getReplicas() {
 		isCongested = r.checkApplierLag() || isCongested
 		r.tick()
 		if r.isLeaderSilent() {
 			silentLeaders[r.leader.NodeID()] = struct{}{}
 		}
+		if r.id.Kind() == shard.KindGroup && r.leadership.Load() != nil {
+			ledGroupShardCount++
+		}
 	}
+	h.loop.ledGroupShardCount = ledGroupShardCount
 	if isCongested {
 		h.counters.congestedTicks.Add(1)
 	}

@@ -42,12 +42,13 @@ func (h *Host) SetSlow(isSlow bool) { h.isSlow.Store(isSlow) }
 // annotateHeartbeatResponse uses fields that Raft leaves unused in a MsgHeartbeatResp.
 func (r *replica) annotateHeartbeatResponse(response *raftpb.Message) {
 	response.LogTerm = new(uint64(r.getImpairments()))
+	response.RejectHint = new(uint64(r.host.loop.ledGroupShardCount))
 }
 
 func (f *follower) observeResponse(response *raftpb.Message) {
 	f.silentTickCount, f.isMissing = 0, false
 	if response.GetType() == raftpb.MsgHeartbeatResp {
-		f.impairments = impairments(response.GetLogTerm())
+		f.impairments, f.ledGroupShardCount = impairments(response.GetLogTerm()), int(response.GetRejectHint())
 	}
 }
 

@@ -26,17 +26,20 @@ const (
 	// during a transfer that fails.
 	rebalanceRetryTicks = 100
 	creationRetryTicks  = 5
+	// spreadTicks separates a node's transfers by count, so that each sees the result of the previous one.
+	spreadTicks = 5
 )
 
 // follower is a leader's view of another member.
 type follower struct {
-	silentTickCount   int
-	activeTickCount   int
-	caughtUpTickCount int
-	nextTransferTick  int
-	impairments       impairments
-	isLagging         bool // it lacks entries that were committed several ticks ago
-	isMissing         bool // its node no longer has the replica
+	silentTickCount    int
+	activeTickCount    int
+	caughtUpTickCount  int
+	nextTransferTick   int
+	impairments        impairments
+	ledGroupShardCount int  // of its node
+	isLagging          bool // it lacks entries that were committed several ticks ago
+	isMissing          bool // its node no longer has the replica
 }
 
 func (f *follower) isActive() bool { return f.silentTickCount < electionTicks && !f.isMissing }
@@ -203,6 +206,20 @@ func (r *replica) rebalanceLeadership(l *leadership, preferred shard.NodeID) {
 	f := l.getFollower(r.membership.Voters[index])
 	if f.caughtUpTickCount >= stableTicks && f.impairments.isWithin(r.getImpairments()) {
 		r.transferLeadership(l, r.membership.Voters[index])
+	} else if f.caughtUpTickCount == 0 || f.impairments != 0 {
+		r.spreadLeadership(l)
+	}
+}
+
+// spreadLeadership transfers a group shard whose preferred leader is unavailable to a node that leads at least two
+// fewer. Elections can give one node all such shards, and its link then limits them. Account shards stay, because
+// a change of their leader interrupts leases.
+func (r *replica) spreadLeadership(l *leadership) {
+	loop := &r.host.loop
+	if r.id.Kind() == shard.KindGroup && loop.tickCount >= loop.nextSpreadTick && r.transferToAnyVoter(l, func(f *follower) bool {
+		return f.caughtUpTickCount >= stableTicks && f.impairments == 0 && f.ledGroupShardCount+2 <= loop.ledGroupShardCount
+	}) {
+		loop.nextSpreadTick = loop.tickCount + spreadTicks
 	}
 }
 
