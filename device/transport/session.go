@@ -72,6 +72,21 @@ func WithDequeueCallback(ctx context.Context, handleDequeue func()) context.Cont
 	return context.WithValue(ctx, callOptionsKey{}, callOptions{getCallOptions(ctx).hasPriority, handleDequeue})
 }
 
+type startTimeKey struct{}
+
+// WithStartTime returns a context whose calls report their wait since startTime. A congested gateway starts the
+// oldest call first, so an operation of several calls then waits for its queue only once.
+func WithStartTime(ctx context.Context, startTime time.Time) context.Context {
+	return context.WithValue(ctx, startTimeKey{}, startTime)
+}
+
+func getStartTime(ctx context.Context) time.Time {
+	if startTime, isSet := ctx.Value(startTimeKey{}).(time.Time); isSet {
+		return startTime
+	}
+	return time.Now()
+}
+
 // OpenSession returns a session that authenticates as user's device key on every connection.
 func (c *Client) OpenSession(user string, key ed25519.PrivateKey, handler Handler) *Session {
 	c.mutex.Lock()
@@ -226,7 +241,7 @@ func (s *Session) waitForConnection(ctx context.Context) (*connection, error) {
 // is OUTCOME_UNKNOWN.
 func (s *Session) Call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
 	var lastRefusal error
-	for attemptCount, callTime := 0, time.Now(); ; attemptCount++ {
+	for attemptCount, callTime := 0, getStartTime(ctx); ; attemptCount++ {
 		isUnknown := korvelv1.GetErrorCode(lastRefusal) == korvelv1.Error_OUTCOME_UNKNOWN
 		conn, err := s.waitForConnection(ctx)
 		if err != nil && isUnknown {

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/username"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -42,6 +44,7 @@ func (e *missingLeafError) Unwrap() error { return ErrNotMember }
 // Removing a user whose stale leaf the service evicted ends their right to rejoin, and needs no
 // commit. If that is all that change does, the Position is zero.
 func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Position, error) {
+	ctx = transport.WithStartTime(ctx, time.Now())
 	if slices.Contains(change.Remove, d.User()) {
 		return Position{}, fmt.Errorf("%w: user %q cannot remove their own leaf; use LeaveGroup", ErrInvalidArgument, d.User())
 	}

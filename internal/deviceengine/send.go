@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/deviceengine/storepb"
 	"korvel.example/korvel/mls"
@@ -55,6 +56,7 @@ func (d *Device) sendMessage(ctx context.Context, id GroupID, plaintext []byte, 
 		return Position{}, fmt.Errorf("%w: plaintext has %d bytes, the limit is %d",
 			ErrInvalidArgument, len(plaintext), MaxPlaintextBytes)
 	}
+	ctx = transport.WithStartTime(ctx, time.Now())
 	if err := d.waitUntilResumed(ctx); err != nil {
 		return Position{}, err
 	}
