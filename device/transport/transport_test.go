@@ -118,6 +118,21 @@ func TestCallRetriesAndClassifiesTheOutcome(t *testing.T) {
 	}
 }
 
+func TestRequestReportsTheWaitOfItsOperation(t *testing.T) {
+	var waitedMs atomic.Uint32
+	acceptSend := func(*korvelv1.SendRequest) korvelv1.Error_Code { return korvelv1.Error_UNSPECIFIED }
+	client := dialObservedFakeNode(t, acceptSend, func(attempt Attempt) {
+		if attempt.Request.GetSend() != nil {
+			waitedMs.Store(attempt.Request.WaitedMs)
+		}
+	})
+	ctx := WithStartTime(t.Context(), time.Now().Add(-time.Hour))
+	_, err := client.OpenSession("kofi", testKey, Handler{}).Call(ctx, sendRequest)
+	if waited := time.Duration(waitedMs.Load()) * time.Millisecond; err != nil || waited < time.Hour {
+		t.Fatalf("the request reported a wait of %v, error %v, expected at least 1h", waited, err)
+	}
+}
+
 func TestCancelledCallHasUnknownOutcome(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	client := dialFakeNode(t, func(*korvelv1.SendRequest) korvelv1.Error_Code {

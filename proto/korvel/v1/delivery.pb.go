@@ -734,7 +734,7 @@ type Request struct {
 	GroupId []byte `protobuf:"bytes,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// If not zero, the service does not start the request later than this after receiving it.
 	TimeoutMs uint32 `protobuf:"varint,63,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	// The time since the request's first transmission. A retransmission thereby keeps its position in a queue.
+	// The time since the request's operation began. A retransmission thereby keeps its position in a queue.
 	WaitedMs uint32 `protobuf:"varint,61,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	// The request continues a write that its group has refused because of another member's. A few such requests
 	// of each session skip the gateway's queues, in which they would lose their epoch again.
