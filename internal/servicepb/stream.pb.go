@@ -233,9 +233,8 @@ type ReadStreamResponse struct {
 	// Where the next read starts. It is valid only in this stream.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// Identifies the event before position on every replica.
-	Cursor uint64 `protobuf:"fixed64,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Encoded StreamEvents.
-	Events        [][]byte `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	Cursor        uint64         `protobuf:"fixed64,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Events        []*StreamEvent `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,7 +290,7 @@ func (x *ReadStreamResponse) GetCursor() uint64 {
 	return 0
 }
 
-func (x *ReadStreamResponse) GetEvents() [][]byte {
+func (x *ReadStreamResponse) GetEvents() []*StreamEvent {
 	if x != nil {
 		return x.Events
 	}
@@ -1005,12 +1004,12 @@ const file_internal_servicepb_stream_proto_rawDesc = "" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12,\n" +
 	"\x12header_only_topics\x18\x03 \x03(\aR\x10headerOnlyTopics\x12'\n" +
-	"\x0fcomplete_topics\x18\x04 \x03(\aR\x0ecompleteTopics\"}\n" +
+	"\x0fcomplete_topics\x18\x04 \x03(\aR\x0ecompleteTopics\"\x9a\x01\n" +
 	"\x12ReadStreamResponse\x12\x1b\n" +
 	"\tis_closed\x18\x01 \x01(\bR\bisClosed\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\x06R\x06cursor\x12\x16\n" +
-	"\x06events\x18\x04 \x03(\fR\x06events\"\x90\x03\n" +
+	"\x06cursor\x18\x03 \x01(\x06R\x06cursor\x123\n" +
+	"\x06events\x18\x04 \x03(\v2\x1b.korvel.service.StreamEventR\x06events\"\x90\x03\n" +
 	"\vStreamEvent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12!\n" +
@@ -1095,15 +1094,16 @@ var file_internal_servicepb_stream_proto_goTypes = []any{
 	(*v1.GroupUpdate)(nil),      // 17: korvel.v1.GroupUpdate
 }
 var file_internal_servicepb_stream_proto_depIdxs = []int32{
-	15, // 0: korvel.service.FollowRequest.heads:type_name -> korvel.service.HeadsRequest
-	16, // 1: korvel.service.ReadRecordsRequest.cursors:type_name -> korvel.v1.GroupCursor
-	10, // 2: korvel.service.ReadRecordsResponse.runs:type_name -> korvel.service.RecordRun
-	17, // 3: korvel.service.MemberPushRequest.update:type_name -> korvel.v1.GroupUpdate
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	4,  // 0: korvel.service.ReadStreamResponse.events:type_name -> korvel.service.StreamEvent
+	15, // 1: korvel.service.FollowRequest.heads:type_name -> korvel.service.HeadsRequest
+	16, // 2: korvel.service.ReadRecordsRequest.cursors:type_name -> korvel.v1.GroupCursor
+	10, // 3: korvel.service.ReadRecordsResponse.runs:type_name -> korvel.service.RecordRun
+	17, // 4: korvel.service.MemberPushRequest.update:type_name -> korvel.v1.GroupUpdate
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_stream_proto_init() }

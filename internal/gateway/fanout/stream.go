@@ -156,21 +156,21 @@ func (s *stream) readEvents(ctx context.Context) (err error) {
 	request.HeaderOnlyTopics, request.CompleteTopics = s.headerOnlyTopics, s.completeTopics
 	s.headerOnlyTopics, s.completeTopics = nil, nil
 	var response servicepb.ReadStreamResponse
-	var events []servicepb.StreamEvent
-	s.runUnlocked(func() { events, err = s.fetchEvents(ctx, request, &response) })
+	var byteCount int
+	s.runUnlocked(func() { byteCount, err = s.fetchEvents(ctx, request, &response) })
 	if err != nil || response.IsClosed {
 		s.streamID = 0
 		return err
 	}
 	now := s.hub.config.ReadClock()
-	for index := range events {
-		s.table.applyEvent(&events[index], now)
+	for _, event := range response.Events {
+		s.table.applyEvent(event, now)
 	}
 	s.position = response.Position
 	if response.Cursor != 0 {
 		s.cursor = response.Cursor
 	}
-	if s.hub.batching.delay.Load() > 0 && response.SizeVT() < maxPacedReadBytes {
+	if s.hub.batching.delay.Load() > 0 && byteCount < maxPacedReadBytes {
 		s.waitForReadTime()
 	}
 	return nil
@@ -192,17 +192,13 @@ func (s *stream) wakeQuerier() {
 
 func (s *stream) fetchEvents(
 	ctx context.Context, request *servicepb.ReadStreamRequest, response *servicepb.ReadStreamResponse,
-) ([]servicepb.StreamEvent, error) {
+) (byteCount int, _ error) {
 	payload, _ := request.MarshalVT()
 	reply, err := s.hub.config.Router.Call(ctx, s.id, servicepb.MethodReadStream, payload)
 	if err == nil {
 		err = response.UnmarshalVT(reply)
 	}
-	events := make([]servicepb.StreamEvent, len(response.Events))
-	for index := 0; index < len(events) && err == nil; index++ {
-		err = events[index].UnmarshalVT(response.Events[index])
-	}
-	return events, err
+	return len(reply), err
 }
 
 func (s *stream) runQuerier() {
