@@ -215,7 +215,8 @@ func (t *transaction) deleteRange(start, end []byte, isKept func(value []byte) b
 
 // appendHandshake appends a record that is not a message and returns its sequence.
 func (t *transaction) appendHandshake(group *groupState, record *korvelv1.Record, leafReferences []byte) uint64 {
-	record.Sequence = t.appendEncodedRecord(group, appendRecord(nil, record, 0, nil, leafReferences), fingerprint{})
+	encoded := appendRecord(t.machine.valueBuffer[:0], record, 0, nil, leafReferences)
+	record.Sequence = t.appendEncodedRecord(group, encoded, fingerprint{})
 	t.result.Records = append(t.result.Records, record)
 	return record.Sequence
 }
@@ -223,6 +224,7 @@ func (t *transaction) appendHandshake(group *groupState, record *korvelv1.Record
 // maxReusedBufferBytes keeps one large commit from being retained as the value buffer.
 const maxReusedBufferBytes = 64 << 10
 
+// appendEncodedRecord returns the record's sequence. encoded may be a prefix of the machine's valueBuffer.
 func (t *transaction) appendEncodedRecord(group *groupState, encoded []byte, appended fingerprint) uint64 {
 	m, clock := t.machine, t.loadCounters().Clock
 	group.advanceHead(appended)

@@ -124,7 +124,8 @@ func newSecureSocket(raw net.Conn, config *tls.Config, wrap func(net.Conn, *tls.
 // abort closes the socket without the TLS alert, whose write could block.
 func (s *secureSocket) abort() { _ = s.raw.Close() }
 
-var ciphertextPool = sync.Pool{New: func() any { return new([]byte) }}
+// ciphertextPool has space for a chunk and its TLS overhead. Growing a buffer would allocate five times that.
+var ciphertextPool = sync.Pool{New: func() any { return new(make([]byte, 0, chunkBytes+tlsRecordBytes)) }}
 
 func (s *secureSocket) writeAll(data []byte) error {
 	if len(data) <= tlsRecordBytes {

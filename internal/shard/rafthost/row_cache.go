@@ -102,6 +102,10 @@ func (c *rowCache) insertRow(hash uint64, key, value []byte, exists bool) {
 		c.current.rows = map[uint64]cachedRow{}
 	}
 	c.current.rows[hash] = cachedRow{c.version, uint32(len(c.current.arena)), uint16(len(key)), uint16(len(value)), exists}
+	if arena := c.current.arena; len(arena)+len(key)+len(value) > cap(arena) {
+		// append would grow it by a quarter each time, and copy five times its final size.
+		c.current.arena = append(make([]byte, 0, min(2*len(arena), generationBytes)+maxCachedRowBytes), arena...)
+	}
 	c.current.arena = append(append(c.current.arena, key...), value...)
 }
 
