@@ -56,6 +56,7 @@ type node struct {
 	server         *gateway.Server
 	httpServers    []*http.Server
 	serveErrors    chan error
+	heapTuner      heapTuner
 }
 
 // Run runs a node until ctx ends or the node fails. It logs
@@ -100,7 +101,7 @@ func Run(ctx context.Context, config *Config) (err error) {
 	if err := n.startServers(listener); err != nil {
 		return err
 	}
-	go tuneGarbageCollector(ctx)
+	go n.heapTuner.run(ctx)
 	n.logger.Info("node started", "node_id", config.NodeID, "client_address", config.Listen.Client, "peer_address", config.Listen.Peer)
 	return n.waitForExit(ctx, reloads)
 }
@@ -211,8 +212,8 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 		EvictionDelay: policy.EvictionDelay.Duration, Metrics: n.accountMetrics, Logger: n.logger,
 	}
 	groups := groupservice.Config{
-		PushToOneMember: publisher.PushToOneMember,
-		IssuerKeys:      &n.secrets, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
+		PushToOneMember: publisher.PushToOneMember, ExpectRefreshes: n.heapTuner.reserveForRefreshes,
+		IssuerKeys: &n.secrets, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
 		SegmentAge: n.config.Storage.SegmentAge.Duration,
 		Retention:  policy.Retention.Duration, CacheBytes: n.config.Storage.GroupCacheBytes, Logger: n.logger,
 	}

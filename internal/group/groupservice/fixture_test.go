@@ -127,6 +127,8 @@ type fixture struct {
 	// onMessageProposal, if set, runs once before a message enters the log.
 	onMessageProposal atomic.Pointer[func()]
 	events            []*servicepb.GroupEvent
+	// expectedRefreshCount is the sum of the arguments of Config.ExpectRefreshes.
+	expectedRefreshCount atomic.Int64
 }
 
 const (
@@ -149,6 +151,7 @@ func runWithGroup(t *testing.T, memberCount int, test func(*fixture)) {
 			IssuerKeys: f.authority.IssuerKeys, SenderKey: f.authority.SenderKey, Retention: testRetention,
 			SegmentAge:      testSegmentAge,
 			PushToOneMember: f.gateway.pushToOneMember,
+			ExpectRefreshes: func(groupCount int) { f.expectedRefreshCount.Add(int64(groupCount)) },
 			Publish: func(_ shard.ID, events []*servicepb.GroupEvent) {
 				for _, event := range events {
 					f.events = append(f.events, event.CloneVT())

@@ -22,6 +22,9 @@ func (s *service) sealGroups(ctx context.Context, request *servicepb.SealRequest
 		}
 	}
 	s.fillBudget.pauseFor(fillPauseAfterSeal)
+	if s.config.ExpectRefreshes != nil {
+		s.config.ExpectRefreshes(len(request.GroupIds))
+	}
 	_, err := s.proposeCommand(ctx, &grouppb.Command{Body: &grouppb.Command_Seal{Seal: request}})
 	return &servicepb.Empty{}, err
 }

@@ -81,6 +81,15 @@ func TestSealedGroupRefusesMessagesBeforeRaft(t *testing.T) {
 	})
 }
 
+func TestSealAnnouncesItsRefreshesOnce(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		f.sealMember(f.members[1], 1)
+		if count := f.expectedRefreshCount.Load(); count != 1 {
+			f.Errorf("ExpectRefreshes received %d groups, expected 1", count)
+		}
+	})
+}
+
 func TestApplyRefusesAMessageThatASealOvertakes(t *testing.T) {
 	runWithGroup(t, 2, func(f *fixture) {
 		request := f.members[0].BuildMessage("text")

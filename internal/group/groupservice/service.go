@@ -42,6 +42,8 @@ type Config struct {
 	// PushToOneMember pushes an update to one connected device, and returns its user. The default, "", means
 	// that there is none.
 	PushToOneMember func(context.Context, shard.ID, *servicepb.MemberPushRequest) (user string)
+	// ExpectRefreshes, if set, is called on the leader before it seals groupCount groups.
+	ExpectRefreshes func(groupCount int)
 	// Retention is the minimum time for which a record is kept.
 	Retention time.Duration
 	// SegmentAge is the minimum age at which a record moves from the replicated state to a segment.
