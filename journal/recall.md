@@ -91,7 +91,7 @@ The 400 siblings use about 11 cores for the ordinary traffic alone (28 ms a seco
 | `headline.toml` with `tree_fill = 0`, saturated load generator | One machine | 1,951, 1,898, 1,841, 2,079 | 39, 58, 176, 59 | 1.6 and 3.0 s, of 396 |
 
 Between revocations the probe's p99 was 19 to 44 ms on the separate machines. In the traces of the first row, a log write took up to 164 ms while the largest commits arrived.
-Later, three sends spent 235 to 423 ms between a gateway and a leader that needed under 17 ms, and no request of the revocation did. That cause was not found.
+Later, three sends spent 235 to 423 ms between a gateway and a leader that needed under 17 ms, and no request of the revocation did. [revocation-latency.md](revocation-latency.md) has the causes.
 
 In the unsaturated run on one machine, 1,705 first sends in a quiet group were refused for a commit that their sender lacked. They took 7.3 ms at the median,
 against 4.8 ms for the other sends in quiet groups. That run has no network delay, which would add one round trip.
