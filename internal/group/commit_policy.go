@@ -15,6 +15,10 @@ const (
 	resyncTermFactor = 6
 	maxTerm          = 30 * time.Second
 
+	// For reorderingPeriod after its arrival, an ordinary waiter can be passed by older operations. A new leader
+	// thereby restores the previous one's order, and a device that overstates its wait cannot starve others.
+	reorderingPeriod = 5 * time.Second
+
 	// The first proposal of a collection waits baseCollectionTime for the others, and longer for a
 	// user who has missed earlier collections.
 	baseCollectionTime     = 250 * time.Millisecond

@@ -30,6 +30,8 @@ type commitQueue struct {
 // waiter is a user's position. Its Arrival is the latest, but keeps a Proposal until the epoch ends.
 type waiter struct {
 	Arrival
+	// arrivalTime is that of the first request, and startTime the start of its operation.
+	arrivalTime, startTime time.Time
 	// requestCount is the number of the user's requests between Enter and Exit.
 	requestCount int
 	// deadline ends the holder's turn, and the position of another user without a request.
@@ -81,13 +83,24 @@ func (q *commitQueue) endEpoch(isDone func(*waiter) bool) {
 	q.version++
 }
 
+func (q *commitQueue) insertWaiter(arrival Arrival, now time.Time) *waiter {
+	w, index := &waiter{arrivalTime: now, startTime: now.Add(-arrival.Waited)}, len(q.waiters)
+	for ; arrival.Class == ClassOrdinary && index > 0; index-- {
+		previous := q.waiters[index-1]
+		if !w.startTime.Before(previous.startTime) || now.Sub(previous.arrivalTime) >= reorderingPeriod {
+			break
+		}
+	}
+	q.waiters = slices.Insert(q.waiters, index, w)
+	return w
+}
+
 func (q *commitQueue) enter(arrival Arrival, now time.Time) bool {
 	q.advance(now)
 	w := q.findWaiter(arrival.User)
 	switch {
 	case w == nil:
-		w = &waiter{}
-		q.waiters = append(q.waiters, w)
+		w = q.insertWaiter(arrival, now)
 	case arrival.RevocationCount > w.RevocationCount:
 		w.turnCount, w.delegationCount, w.Proposal = min(w.turnCount, 1), 0, nil
 	case w.turnCount >= q.maxTurnCount && w != q.holder:

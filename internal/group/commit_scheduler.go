@@ -38,6 +38,8 @@ type Arrival struct {
 	IsResync  bool
 	// StaleLeafCount is the group's. It is set for a request that waits for the other stale leaves' proposals.
 	StaleLeafCount int
+	// Waited is the age of the operation, as the device reports it.
+	Waited time.Duration
 }
 
 // Turn tells a waiting request what to do. The zero value means that it should retry by itself.

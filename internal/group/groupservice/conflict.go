@@ -72,6 +72,7 @@ func (c *handshakeCall) catchUp() error {
 func (c *handshakeCall) buildArrival() group.Arrival {
 	arrival := group.Arrival{
 		User: c.caller.User, Class: group.ClassOrdinary, CanPropose: c.canPropose, OnlyEndsEpoch: c.onlyEndsEpoch,
+		Waited: c.waited,
 	}
 	if c.handshake.Epoch == c.epoch {
 		arrival.IsCurrent, arrival.Proposal = true, c.proposal

@@ -198,6 +198,8 @@ type call struct {
 	id       group.ID
 	caller   *servicepb.Caller
 	deadline traffic.Deadline
+	// waited is the age of the device's operation, as it reports it.
+	waited time.Duration
 	// isAwaited is set for a step of a refresh for which a sender, a turn or a collection waits.
 	isAwaited bool
 }
@@ -212,6 +214,7 @@ func (s *service) serveDevice(request shard.Request) {
 		s.sendMessage(ctx, id, buffer, request.Deadline, reply)
 	default:
 		c := &call{service: s, ctx: ctx, id: id, caller: input.Caller, deadline: request.Deadline}
+		c.waited = time.Duration(input.Request.GetWaitedMs()) * time.Millisecond
 		if fetch := input.Request.GetFetch(); fetch != nil && !fetch.UseReplayLimit {
 			c.serveFetch(fetch, reply)
 			return
