@@ -28,15 +28,26 @@ A pass needs no violation, failed step or failed call, every group verified, eve
 at the end with no shard fenced. It includes no restore and no upgrade.
 
 ## Results
-One run each. Both ended healthy, with every group verified.
+One run each, on different hosts, so small differences mean little. With `segment_age` of 10 s the test also covers segments, and is harder.
+The default of 5 min writes none. **The step from 463 to 192 is that setting, not a change of the product.**
 
-| Commit | Violations of P7 | Failed calls | Slowest lockout | Slowest revocation |
-|---|---|---|---|---|
-| cc9c25e | 25 | 1,121 | 15.5 s | 39.9 s |
-| 7b3a1fb | 12 | 653 | 31.2 s | 41.9 s |
+| Run | Commit | `segment_age` | Violations | Failed calls | Slowest lockout |
+|---|---|---|---|---|---|
+| 1 | cc9c25e | 5 min | 25 of P7 | 1,121 | 15.5 s |
+| 2 | 7b3a1fb | 5 min | 12 of P7 | 653 | 31.2 s |
+| 3 | dee4a3c | 10 s | 0 | 295 | 13.3 s |
+| 4 | 84fedd9 | 10 s | 0 | 7,788, and 180 of the probe | under 20 s |
+| 5 | 7a461c8 | 10 s | 0 | 3,402, and 3 of the probe | 13.8 s |
+| 6 | c704a34 before a rebase | 10 s | not checked | 463 | 13.4 s |
+| 7 | c704a34 | 5 min | 0 | 192 | 15.2 s |
+| 8 | a907298 before a rebase | 5 min | 0 | 68 | 13.3 s |
+
+Runs 3 to 6 recorded more attempts than the simulator normally does. In runs 5 to 7 it discarded the unsent requests of closed connections, which
+lightens the load. Run 3 quarantined segments, and run 4 had 24 failed steps. A pass also needs 95% of the offered messages: run 7 had 93%, and run 8 97%.
+The slowest lockout of runs 6 to 8 was reported as all nodes lost power for 9 s.
 
 ## The gaps
-In each run, all gaps cover four messages that stolen devices sent through the raw API.
+In runs 1 and 2, all gaps cover four messages that stolen devices sent through the raw API.
 
 1. **A message before its epoch's deposit** (18 and 5 gaps). The service accepts it from a client that cannot deposit. The next sender has
    already consumed its key, we infer, so the deposit lacks it and evicted users report a gap.
@@ -47,6 +58,30 @@ In each run, all gaps cover four messages that stolen devices sent through the r
 Tests confirmed both causes. `eviction-escrow.md` and `duplicate-messages.md` have the fixes. The checker had excused the first kind where
 only stolen devices sent in the epoch, and no longer does.
 
+In run 7, gaps of the kind `malformed_commit` covered 6,227 deliveries, against 95 in run 8. Two hot groups accepted 115 messages before their
+repairs had replaced the locked-out leaves. P7 excuses that, but it is a loss.
+
 ## The failed calls
-In the first run 897 were leaf updates in hot groups, each of which needed an epoch of its own (`reservations.md`). After that fix 29 were. Sends in
-hot groups failed more often instead, 487 times against 179. That and the slower lockout are not traced. The runs had different hosts.
+A call fails after 60 s. Most failures began between seconds 45 and 75, before or in the period of full links.
+
+| Run | Cause | Change |
+|---|---|---|
+| 1 | Each leaf update needed an epoch of its own | `reservations.md` |
+| 2, 3 | Senders and committers lost every epoch of a busy group | `contended-groups.md` |
+| 2 | The lockout of 31 s: a deposed leader's heartbeat made a verified disk count as old | `old-disks.md` |
+| 4 | Revocations, about one a second, preempted ordinary requests nearly all the time | Preemption takes at most a tenth of the time |
+| 4 | Gateways started the newest request first, so old ones expired | They start the oldest call first |
+| 4 | A catch-up that the quorum needed waited in the bulk lane | `old-disks.md` |
+| 5 | Acknowledgements waited 1 to 3 s behind fetched records, on one socket from the leader to each gateway | Calls with large replies have a lane of their own |
+| 5 to 7 | Node 1 led 11 to 13 shards on a full link, and node 2 one or two | The group shards of an unavailable leader are spread by count |
+| 7 | A send that had waited 40 s for a repair queued for another 14 s, and the group was sealed again | A request's age counts from the start of its send or commit |
+| 8 | One device's 17 leaf updates starved in a group that was sealed for most of 36 s. We infer that changes of leader reset its position | Older operations pass recent arrivals in the commit queue |
+
+The failed steps of run 4 were control probes so late that their sender had been revoked meanwhile. The simulator now accepts that one error.
+
+## What remains
+- **Reconnects: 51 of the 68 failures of run 8.** The simulator reconnects a device only when it has no call in flight, and counts a failure if that
+  takes 60 s. No request is sent. A device's calls overlap for that long if it is busy or its group stays sealed. The rule is unchanged.
+- **Segments.** A replica that lacks segments does not lead. Node 2 applied the log, deleted the records and then had to download them again
+  as segments, which did not finish while the links were full. Copying for two replicas at a time did not change that. It could build them from its own records.
+- **Latency on full links.** In run 8 the probe's median was 4 s and its maximum 30 s. Its p99 was normal at second 117, where the goal is 108.
