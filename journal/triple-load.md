@@ -35,6 +35,7 @@ A gateway now has one rate, which a proportional-integral loop sets from the lag
 | Latency normal | 10 s after the cap ended, and within 4 s of the backlog's end | 5 s after the backlog |
 
 Capped from the start, with a revocation every 6 s, it served 83%. In the earlier run, a revocation at the moment of the cap took 5.5 s.
+On one busy machine with emulated links, the workload had no violation, but its slowest revocation took 16.8 s. We have not established why.
 
 The roofline is the uncapped rate times the cap's part of the uncapped traffic, 11.2 MB/s. The links were 93 to 95% used, and we infer that messages which lost their epoch while they waited take the rest.
 A revocation's 0.6 MB need 0.1 s on such a link, so its floor is about 0.4 s. Its first steps cross queues that preemption has not emptied yet, at 36 ms for a round trip between nodes.

@@ -60,5 +60,6 @@ func (t *Ticket) addUsage(delta int64) {
 }
 
 func (t *Ticket) exceedsFairShare() bool {
-	return t.session.Load()-t.cost >= traffic.FairShareBytes || t.group != nil && t.group.Load()-t.cost >= traffic.FairShareBytes
+	return t.session.Load()-t.cost >= traffic.FairShareBytes ||
+		t.group != nil && t.group.Load()-t.cost >= traffic.FairShareBytes
 }
