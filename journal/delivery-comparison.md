@@ -43,6 +43,16 @@ systems alternating. About 9,500 devices had 1.4 million subscriptions. The thre
 | | Delivery p99, ms | 213; 221; 225 | 213; 147; 156 |
 | | Acknowledgement p99, ms | 94; 96; 96 | 233; 156; 147 |
 
+At a87eefa we ran each pair on its own 8-core virtual machine, with 2 cores for each server and seeds 201 to 203:
+
+| Messages/s | Deliveries for each core, relative to NATS | Delivery p99, ms | That of NATS |
+|---|---|---|---|
+| 170 | 0.92; 0.95; 0.92 | 42; 26; 44 | 76; 38; 80 |
+| 1,200 | 1.02; 1.02; 1.05 | 336; 336; 311 | 295; 217; 401 |
+| 3,600, near the limit of both | 1.36; 1.38; 1.33 | 557; 1,114; 721 | 1,540; 2,294; 2,490 |
+
+On such a machine the gateway's own benchmark took 34.9 to 36.8 µs for a delivery and 1.58 to 1.67 ms for a connect, in three runs.
+
 ## Why
 
 We had expected the lead in storing messages to carry over. But an unbatched delivery is one TLS record and one system call in both systems, and

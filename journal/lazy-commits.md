@@ -35,3 +35,12 @@ So a tenth was prompt. At peak a group gets a third as many messages, so the sha
 
 The first version crashed the node when it held a commit whose author was connected, by queueing an empty list of earlier commits.
 No test reached it, because the allowance of 500 deliveries covers every small test. `lazy_test.go` now exceeds it.
+
+## The first 2 s of a revocation
+
+At 10% of the peak, with one connection for each device, a revocation added about 100,000 deliveries in 2 s although it took 3.6 s. The largest groups go first, and
+by their rates a fifth of them have had a record within 2 s. A group is now active only after two records. At 15% of the peak, three revocations of 3,000 groups then finished
+within 1.9 s each, and those 2 s had -13,000, 35,000 and 38,000 more deliveries than the rate before them gives. The first figure shows the noise. 169307f makes about 820,000 (calculated).
+
+Releasing 2 MB/s plus a sixteenth would have kept commits held for minutes, and a device that moves downloads all of them at once. With [abridged commits](abridged-commits.md) the
+share is 8 MB/s plus a quarter. A released commit waits up to 750 ms for another write to its connection. That saving was not measured by itself.
