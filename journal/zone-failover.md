@@ -48,6 +48,21 @@ go back, which takes 5 s by itself, and meanwhile feed two more gateways. The cl
 - **The return.** A healed node refuses clients until it has reached its peers, and a refusal quadrupled the client's period. The clients took over 12 s to return, and now take 4.
 - **Catch-up** for a preferred leader shares the lane of the streams, and took 30% of the full links. With all of it in the bulk lane, followers in `zone-loss-small.toml` lagged to the end.
 
+## The small workload
+
+`zone-loss-small.toml` on a shared machine. No run had a violation. Most failures are reconnects that reach their deadline.
+
+| Build | Failed calls in each run |
+|---|---|
+| With the changes above and the lighter simulator | 0, 0, 0, 0 |
+| After 0ef03df | 10-27, and once 2. On a quiet machine, 26 |
+| The same with 0ef03df reverted | 0 |
+| After 0ef03df, with a preferred leader's appends under 256 KiB in the replication lane. Kept | 7, 0 |
+
+So the first zeros probably depended on the lighter simulator, and the three runs of `zone-loss.toml` that had it (seeds 3104, 3106 and 3107) may too.
+In the failing runs the returned nodes did not get their leaderships back. We suspect that one wait for a full link exceeded 64 KiB of entries, which kept them catching up.
+The limit of 256 KiB has not been run at full size. Latency is normal 49 s after the return at best, and often not within the remaining 72 s. The roofline is about 17 s.
+
 ## Bytes and cores
 
 The bytes that stayed high after the revocations at 30% of the peak were probably held commits. At 10% a device that moved 12 s after the last revocation downloaded about 50. In the larger run the gateways

@@ -19,6 +19,9 @@ const (
 	maxLimitedBytes = 512 << 10
 )
 
+// minPreferredCatchUpBytes exceeds what a shard appends during one wait for a full link.
+const minPreferredCatchUpBytes = 256 << 10
+
 // clientReturnTicks is the time in which the clients of a node go back to it after an outage. They fill the
 // leader's link until then. See journal/zone-failover.md.
 const clientReturnTicks = 50
@@ -120,7 +123,8 @@ func (r *replica) selectAppendLane(to ReplicaID, message *raftpb.Message) peer.L
 	f, targets := l.getFollower(to), r.host.loop.targets[r.id]
 	isPreferred := len(targets) > 0 && targets[0] == to.NodeID()
 	// On a full link, the wait in any other lane would keep the preferred leader lagging, and so a follower.
-	if committedBytes < minCatchUpBytes && (!f.isLagging || isPreferred && f.impairments == 0) {
+	if committedBytes < minCatchUpBytes && !f.isLagging ||
+		committedBytes < minPreferredCatchUpBytes && isPreferred && f.impairments == 0 {
 		return peer.LaneReplication
 	}
 	if r.isNeededForQuorum(to) {
