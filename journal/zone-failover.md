@@ -57,7 +57,7 @@ go back, which takes 5 s by itself, and meanwhile feed two more gateways. The cl
 | With the changes above and the lighter simulator | 0, 0, 0, 0 |
 | After 0ef03df | 10-27, and once 2. On a quiet machine, 26 |
 | The same with 0ef03df reverted | 0 |
-| After 0ef03df, with a preferred leader's appends under 256 KiB in the replication lane. Kept | 7, 0 |
+| After 0ef03df, with a preferred leader's appends under 256 KiB in the replication lane. Kept | 7, 0, 0 |
 
 So the first zeros probably depended on the lighter simulator, and the three runs of `zone-loss.toml` that had it (seeds 3104, 3106 and 3107) may too.
 In the failing runs the returned nodes did not get their leaderships back. We suspect that one wait for a full link exceeded 64 KiB of entries, which kept them catching up.
