@@ -59,7 +59,14 @@ slowest repair ended within 10 s; the first has no trace.
 - **A leaf that was replaced by the same last-resort KeyPackage looks unchanged.** After a lease had expired under load, the second holder replaced such leaves again.
   A holder that another device has restored now stops.
 
+## Senders that passed a slow repair
+
+One run of the fault test lost 6,227 deliveries, nearly all of 115 messages in two hot groups. The cause was not traced. By reading, a device could send
+after it had waited 20 s and resynced, after a sibling's resync, or after five rounds of claims had timed out. A test reproduced the loss after a resync.
+The device now stores the epoch. Its next `Send` asks which members have not joined since, and waits for their replacement or makes it.
+That costs one round trip, and a download of the old tree if the list is not empty. The service cannot enforce the wait, because it cannot verify the defect.
+
 ## Limits
 
-The duty to replace the others is not stored. If the holder stops after its resync, the next locked-out device takes over when the lease expires. If
-none is online, the members lose the messages sent until one returns. A member without a usable KeyPackage resyncs by itself.
+A member without a usable KeyPackage, and the user whose device made the commit, resync by themselves and lose the messages before that.
+A sender that never saw the commit fail, such as a member added during the repair, does not wait.

@@ -58,9 +58,10 @@ const (
 
 // progress is the device's position in a group's log.
 type progress struct {
-	status      groupStatus
-	hasLockout  bool
-	memberCount uint32
+	status       groupStatus
+	hasLockout   bool
+	isUnrepaired bool
+	memberCount  uint32
 	// sequence is the last record that was applied or reported as a gap.
 	sequence uint64
 	// epoch is the highest epoch that the device has seen.
@@ -73,6 +74,8 @@ type progress struct {
 	repairTime, updateTime int64
 	// With hasLockout, lockoutEpoch is the epoch whose leaves a malformed commit may have locked out.
 	lockoutEpoch uint64
+	// With isUnrepaired, other members may still have locked-out leaves of unrepairedEpoch.
+	unrepairedEpoch uint64
 	// joinSequence is the record after which the device has verified every commit. It is zero from the creation.
 	joinSequence uint64
 	// lastEpochs is an encoded storepb.LastEpochs, or empty.

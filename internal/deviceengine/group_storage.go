@@ -129,7 +129,10 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 }
 
 func encodeProgress(id GroupID, p progress) store.Change {
-	var lockoutEpoch *uint64
+	var lockoutEpoch, unrepairedEpoch *uint64
+	if p.isUnrepaired {
+		unrepairedEpoch = &p.unrepairedEpoch
+	}
 	if p.hasLockout {
 		lockoutEpoch = &p.lockoutEpoch
 	}
@@ -137,6 +140,7 @@ func encodeProgress(id GroupID, p progress) store.Change {
 		Status: uint32(p.status), Sequence: p.sequence, Epoch: p.epoch, RevocationCount: p.revocationCount,
 		CredentialEpoch: p.credentialEpoch, RepairUnixMs: p.repairTime, UpdateUnixMs: p.updateTime, MemberCount: p.memberCount,
 		LockoutEpoch: lockoutEpoch, JoinSequence: &p.joinSequence, LastEpochs: []byte(p.lastEpochs),
+		UnrepairedEpoch: unrepairedEpoch,
 	})
 }
 
@@ -147,6 +151,7 @@ func decodeProgress(value []byte) (progress, error) {
 		status: groupStatus(stored.Status), sequence: stored.Sequence, epoch: stored.Epoch, revocationCount: stored.RevocationCount,
 		credentialEpoch: stored.CredentialEpoch, repairTime: stored.RepairUnixMs, updateTime: stored.UpdateUnixMs, memberCount: stored.MemberCount,
 		lockoutEpoch: stored.GetLockoutEpoch(), hasLockout: stored.LockoutEpoch != nil,
+		unrepairedEpoch: stored.GetUnrepairedEpoch(), isUnrepaired: stored.UnrepairedEpoch != nil,
 		joinSequence: *cmp.Or(stored.JoinSequence, &stored.Sequence),
 		lastEpochs:   string(stored.LastEpochs),
 	}, err

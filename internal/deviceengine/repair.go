@@ -39,12 +39,16 @@ func (t *transaction) applyMalformedCommit(record *korvelv1.Record, cause error)
 	case record.User == t.group.device.User() || updatedLeaf != nil && !isCommitterDefect(cause):
 		// Only siblings derive the keys of the user's leaf, so the other members may have accepted the commit.
 		t.dropState(statusLost, maxSiblingResyncDelay)
+		if errors.Is(cause, mls.ErrConfirmationTag) { // The keys were right, so no member has.
+			t.recordUnrepairedEpoch(record.Epoch + 1)
+		}
 	case isSecretDefect(cause):
 		t.dropState(statusLost, t.scaleByMembers(repairDelayPerMember))
 		t.lockoutEpoch, t.hasLockout = record.Epoch, true
 		if len(record.Proposals) > 0 { // Their proposers are locked out too, with their new leaves.
 			t.lockoutEpoch++
 		}
+		t.recordUnrepairedEpoch(t.lockoutEpoch)
 	default:
 		t.dropState(statusLost, t.scaleByMembers(resyncDelayPerMember))
 	}
@@ -75,6 +79,7 @@ func (e *malformedWelcomeError) Unwrap() error { return e.error }
 func (t *transaction) recordMalformedWelcome(cause error) {
 	if malformed, found := errors.AsType[*malformedWelcomeError](cause); found && !t.group.getView().hasRepaired {
 		t.lockoutEpoch, t.hasLockout = malformed.epoch, true
+		t.recordUnrepairedEpoch(malformed.epoch)
 	}
 }
 

@@ -2,6 +2,7 @@ package deviceengine_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -232,4 +233,29 @@ func TestRepairIsolatesAnInvalidKeyPackage(t *testing.T) {
 	g.connectOthers()
 	// The last member resyncs, and finds no leaf to replace.
 	g.requireEpochCount(repairEpochCount+2, g.members...)
+}
+
+func TestRestoredMemberFinishesAStalledRepairBeforeItSends(t *testing.T) {
+	for _, memberCount := range []int{3, 12} { // Only the larger repair needs the lease.
+		t.Run(fmt.Sprint(memberCount), func(t *testing.T) {
+			g := createLockedGroup(newHarness(t), memberCount)
+			g.disconnectOthers()
+			g.acquireRepairLease()
+			g.submitMalformedCommit()
+			sender := g.members[0]
+			g.receiveEvent(sender, deviceengine.EventMalformedCommit)
+			g.requireNoError(sender.ResyncGroup(g.ctx, g.group))
+			sender = g.reopenDevice(sender, sender.Config.Store)
+			position, err := sender.Send(g.ctx, g.group, nil)
+			g.requireNoError(err)
+			g.connectOthers()
+			for _, member := range g.members[1:] {
+				g.receiveEvent(member, deviceengine.EventMalformedCommit)
+				if joined := g.receiveEvent(member, deviceengine.EventJoined); joined.Sequence > position.Sequence {
+					t.Fatalf("a member joined at sequence %d, after message %d", joined.Sequence, position.Sequence)
+				}
+				g.receiveEvent(member, deviceengine.EventMessage)
+			}
+		})
+	}
 }

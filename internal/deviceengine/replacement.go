@@ -43,7 +43,7 @@ func (g *group) replaceUnchangedLeaves(ctx context.Context, epoch uint64) error 
 			return err
 		}
 		var claimed []replacement
-		claimed, remaining = g.device.claimReplacements(ctx, remaining)
+		claimed, remaining = g.device.claimReplacements(ctx, remaining, claimRoundTimeout)
 		err = g.commitReplacements(ctx, claimed)
 	}
 	return err
@@ -90,8 +90,10 @@ func (t *transaction) proposeReplacements(candidates []replacement) (proposals [
 
 // claimReplacements claims a KeyPackage that satisfies I3 for each of leaves. The leaf of a user whose
 // account refuses is in neither result.
-func (d *Device) claimReplacements(ctx context.Context, leaves []replacement) (claimed, unanswered []replacement) {
-	ctx, cancel := context.WithTimeout(ctx, claimRoundTimeout+claimTimePerUser*time.Duration(len(leaves)))
+func (d *Device) claimReplacements(
+	ctx context.Context, leaves []replacement, timeout time.Duration,
+) (claimed, unanswered []replacement) {
+	ctx, cancel := context.WithTimeout(ctx, timeout+claimTimePerUser*time.Duration(len(leaves)))
 	defer cancel()
 	// A random order keeps the same unanswered claims from filling the window in every round.
 	order, isAnswered := rand.Perm(len(leaves)), make([]bool, len(leaves))

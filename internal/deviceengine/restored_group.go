@@ -91,6 +91,7 @@ func (t *transaction) applyRestore(record *korvelv1.Record, restore *korvelv1.Re
 // enterIncarnation ends every transaction whose cursor has passed a restore, with or without its record.
 func (t *transaction) enterIncarnation(previous progress) {
 	t.group.updateView(func(view *groupView) { view.acceptedCount = 0 })
+	t.isUnrepaired = false // The rebuild replaces every leaf.
 	if hasJoined := t.mls != nil && t.mls != t.group.state.mls; t.restore == nil && !hasJoined {
 		if t.status == statusActive {
 			t.dropState(statusLost, 0)

@@ -93,6 +93,12 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 			return Position{}, err
 		}
 		view := m.group.getView()
+		if view.isUnrepaired {
+			if err := m.group.finishRepair(ctx); err != nil && !errors.Is(err, errNotActive) {
+				return Position{}, err
+			}
+			continue
+		}
 		if err := m.group.repeatLostRemovals(ctx, view.sequence); err != nil {
 			return Position{}, err
 		}
@@ -187,6 +193,9 @@ func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRe
 	d := m.group.device
 	err = m.group.updateActive(func(t *transaction) error {
 		epoch = t.epoch
+		if t.isUnrepaired {
+			return errStateChanged
+		}
 		if t.revocationCount < d.account.revocationCount.Load() || t.repairTime != 0 || len(t.proposed) > 0 {
 			return errCommitFirst
 		}

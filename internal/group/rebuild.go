@@ -49,6 +49,11 @@ func (v *View) ListSkippedUsers(id ID, restoreSequence uint64) (users []string) 
 	return users
 }
 
+// ListUnjoinedUsers is ListSkippedUsers for the commit that started epoch. The result is sorted.
+func (v *View) ListUnjoinedUsers(id ID, epoch uint64) []string {
+	return v.ListSkippedUsers(id, v.getEpochRow(id, epoch).GetSequence())
+}
+
 // applyFinishRebuild opens the current epoch to messages. No lost message was sent in it.
 func (t *transaction) applyFinishRebuild(id ID, restoreSequence uint64) error {
 	group := t.loadGroup(id)

@@ -446,6 +446,7 @@ type Progress struct {
 	UpdateUnixMs    int64                  `protobuf:"varint,7,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	MemberCount     uint32                 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	LockoutEpoch    *uint64                `protobuf:"varint,9,opt,name=lockout_epoch,json=lockoutEpoch,proto3,oneof" json:"lockout_epoch,omitempty"`
+	UnrepairedEpoch *uint64                `protobuf:"varint,21,opt,name=unrepaired_epoch,json=unrepairedEpoch,proto3,oneof" json:"unrepaired_epoch,omitempty"`
 	// Absent in format version 1.
 	JoinSequence *uint64 `protobuf:"varint,15,opt,name=join_sequence,json=joinSequence,proto3,oneof" json:"join_sequence,omitempty"`
 	// An encoded LastEpochs.
@@ -543,6 +544,13 @@ func (x *Progress) GetMemberCount() uint32 {
 func (x *Progress) GetLockoutEpoch() uint64 {
 	if x != nil && x.LockoutEpoch != nil {
 		return *x.LockoutEpoch
+	}
+	return 0
+}
+
+func (x *Progress) GetUnrepairedEpoch() uint64 {
+	if x != nil && x.UnrepairedEpoch != nil {
+		return *x.UnrepairedEpoch
 	}
 	return 0
 }
@@ -1194,7 +1202,7 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\rFormerMembers\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\x06R\aentries\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12#\n" +
-	"\rjoin_sequence\x18\x03 \x01(\x04R\fjoinSequence\"\xb2\x03\n" +
+	"\rjoin_sequence\x18\x03 \x01(\x04R\fjoinSequence\"\xf7\x03\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -1204,11 +1212,13 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x0erepair_unix_ms\x18\x06 \x01(\x03R\frepairUnixMs\x12$\n" +
 	"\x0eupdate_unix_ms\x18\a \x01(\x03R\fupdateUnixMs\x12!\n" +
 	"\fmember_count\x18\b \x01(\rR\vmemberCount\x12(\n" +
-	"\rlockout_epoch\x18\t \x01(\x04H\x00R\flockoutEpoch\x88\x01\x01\x12(\n" +
-	"\rjoin_sequence\x18\x0f \x01(\x04H\x01R\fjoinSequence\x88\x01\x01\x12\x1f\n" +
+	"\rlockout_epoch\x18\t \x01(\x04H\x00R\flockoutEpoch\x88\x01\x01\x12.\n" +
+	"\x10unrepaired_epoch\x18\x15 \x01(\x04H\x01R\x0funrepairedEpoch\x88\x01\x01\x12(\n" +
+	"\rjoin_sequence\x18\x0f \x01(\x04H\x02R\fjoinSequence\x88\x01\x01\x12\x1f\n" +
 	"\vlast_epochs\x18\x14 \x01(\fR\n" +
 	"lastEpochsB\x10\n" +
-	"\x0e_lockout_epochB\x10\n" +
+	"\x0e_lockout_epochB\x13\n" +
+	"\x11_unrepaired_epochB\x10\n" +
 	"\x0e_join_sequence\"\xe8\x01\n" +
 	"\n" +
 	"LastEpochs\x12S\n" +

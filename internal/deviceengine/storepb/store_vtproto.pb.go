@@ -226,6 +226,10 @@ func (m *Progress) CloneVT() *Progress {
 		tmpVal := *rhs
 		r.LockoutEpoch = &tmpVal
 	}
+	if rhs := m.UnrepairedEpoch; rhs != nil {
+		tmpVal := *rhs
+		r.UnrepairedEpoch = &tmpVal
+	}
 	if rhs := m.JoinSequence; rhs != nil {
 		tmpVal := *rhs
 		r.JoinSequence = &tmpVal
@@ -923,6 +927,13 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnrepairedEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnrepairedEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.LastEpochs) > 0 {
 		i -= len(m.LastEpochs)
@@ -1715,6 +1726,9 @@ func (m *Progress) SizeVT() (n int) {
 	l = len(m.LastEpochs)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnrepairedEpoch != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UnrepairedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3393,6 +3407,26 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				m.LastEpochs = []byte{}
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnrepairedEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnrepairedEpoch = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

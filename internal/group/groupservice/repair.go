@@ -12,6 +12,8 @@ import (
 func (c *call) leaseRepair(request *korvelv1.LeaseRepairRequest) (*korvelv1.LeaseRepairResponse, error) {
 	if len(request.SeenRemovals) > 0 {
 		return c.listRemainingUsers(request.SeenRemovals)
+	} else if request.LockoutEpoch != nil {
+		return c.listUnjoinedUsers(*request.LockoutEpoch)
 	}
 	if request.Release && request.RebuiltSequence != 0 {
 		if err := c.finishRebuild(request.RebuiltSequence); err != nil {
@@ -39,5 +41,21 @@ func (c *call) leaseRepair(request *korvelv1.LeaseRepairRequest) (*korvelv1.Leas
 		}
 		response.Granted = isNeeded && acquire(c.caller.User, c.caller.DeviceKey, int(row.GetMemberCount()), time.Now())
 		return nil
+	})
+}
+
+func (c *call) listUnjoinedUsers(epoch uint64) (*korvelv1.LeaseRepairResponse, error) {
+	if err := c.replica.ReadBarrier(c.ctx); err != nil {
+		return nil, err
+	}
+	response := &korvelv1.LeaseRepairResponse{}
+	return response, c.runRead(func() error {
+		return c.readSnapshot(func(view *group.View) error {
+			_, err := view.GetEntitledMember(c.id, c.caller.User)
+			if err == nil {
+				response.UnjoinedUsers = view.ListUnjoinedUsers(c.id, epoch)
+			}
+			return err
+		})
 	})
 }

@@ -2347,7 +2347,9 @@ type LeaseRepairRequest struct {
 	OnlyForRebuild bool `protobuf:"varint,11,opt,name=only_for_rebuild,json=onlyForRebuild,proto3" json:"only_for_rebuild,omitempty"`
 	// Instead of a lease: the sequences at which the device has seen up to 1,024 users removed. The reply's
 	// removed_users lists those whose removal a restore has reversed.
-	SeenRemovals  map[string]uint64 `protobuf:"bytes,12,rep,name=seen_removals,json=seenRemovals,proto3" json:"seen_removals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	SeenRemovals map[string]uint64 `protobuf:"bytes,12,rep,name=seen_removals,json=seenRemovals,proto3" json:"seen_removals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Instead of a lease: asks for unjoined_users.
+	LockoutEpoch  *uint64 `protobuf:"varint,13,opt,name=lockout_epoch,json=lockoutEpoch,proto3,oneof" json:"lockout_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2417,6 +2419,13 @@ func (x *LeaseRepairRequest) GetSeenRemovals() map[string]uint64 {
 	return nil
 }
 
+func (x *LeaseRepairRequest) GetLockoutEpoch() uint64 {
+	if x != nil && x.LockoutEpoch != nil {
+		return *x.LockoutEpoch
+	}
+	return 0
+}
+
 type LeaseRepairResponse struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Granted            bool                   `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`
@@ -2424,7 +2433,9 @@ type LeaseRepairResponse struct {
 	// The RESTORE record after which the group has yet to be rebuilt, or zero.
 	RestoreSequence uint64 `protobuf:"varint,10,opt,name=restore_sequence,json=restoreSequence,proto3" json:"restore_sequence,omitempty"`
 	// The users whose leaves that rebuild must remove.
-	RemovedUsers  []string `protobuf:"bytes,11,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
+	RemovedUsers []string `protobuf:"bytes,11,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
+	// The members who have not joined since the start of lockout_epoch, in ascending order.
+	UnjoinedUsers []string `protobuf:"bytes,12,rep,name=unjoined_users,json=unjoinedUsers,proto3" json:"unjoined_users,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2483,6 +2494,13 @@ func (x *LeaseRepairResponse) GetRestoreSequence() uint64 {
 func (x *LeaseRepairResponse) GetRemovedUsers() []string {
 	if x != nil {
 		return x.RemovedUsers
+	}
+	return nil
+}
+
+func (x *LeaseRepairResponse) GetUnjoinedUsers() []string {
+	if x != nil {
+		return x.UnjoinedUsers
 	}
 	return nil
 }
@@ -2761,23 +2779,26 @@ const file_proto_korvel_v1_group_proto_rawDesc = "" +
 	"\vreserved_ms\x18\x05 \x01(\rR\n" +
 	"reservedMs\x12\"\n" +
 	"\ris_tree_patch\x18\n" +
-	" \x01(\bR\visTreePatch\"\xc1\x02\n" +
+	" \x01(\bR\visTreePatch\"\xfd\x02\n" +
 	"\x12LeaseRepairRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\bR\arelease\x12)\n" +
 	"\x10rebuilt_sequence\x18\n" +
 	" \x01(\x04R\x0frebuiltSequence\x12(\n" +
 	"\x10only_for_rebuild\x18\v \x01(\bR\x0eonlyForRebuild\x12T\n" +
-	"\rseen_removals\x18\f \x03(\v2/.korvel.v1.LeaseRepairRequest.SeenRemovalsEntryR\fseenRemovals\x1a?\n" +
+	"\rseen_removals\x18\f \x03(\v2/.korvel.v1.LeaseRepairRequest.SeenRemovalsEntryR\fseenRemovals\x12(\n" +
+	"\rlockout_epoch\x18\r \x01(\x04H\x00R\flockoutEpoch\x88\x01\x01\x1a?\n" +
 	"\x11SeenRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb1\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
+	"\x0e_lockout_epoch\"\xd8\x01\n" +
 	"\x13LeaseRepairResponse\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\bR\agranted\x120\n" +
 	"\x14latest_join_sequence\x18\x02 \x01(\x04R\x12latestJoinSequence\x12)\n" +
 	"\x10restore_sequence\x18\n" +
 	" \x01(\x04R\x0frestoreSequence\x12#\n" +
-	"\rremoved_users\x18\v \x03(\tR\fremovedUsers\"\x0e\n" +
+	"\rremoved_users\x18\v \x03(\tR\fremovedUsers\x12%\n" +
+	"\x0eunjoined_users\x18\f \x03(\tR\runjoinedUsers\"\x0e\n" +
 	"\fLeaveRequest\")\n" +
 	"\x13CancelRejoinRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04userB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
@@ -2865,6 +2886,7 @@ func file_proto_korvel_v1_group_proto_init() {
 	if File_proto_korvel_v1_group_proto != nil {
 		return
 	}
+	file_proto_korvel_v1_group_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -873,6 +873,10 @@ func (m *LeaseRepairRequest) CloneVT() *LeaseRepairRequest {
 		}
 		r.SeenRemovals = tmpContainer
 	}
+	if rhs := m.LockoutEpoch; rhs != nil {
+		tmpVal := *rhs
+		r.LockoutEpoch = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -896,6 +900,11 @@ func (m *LeaseRepairResponse) CloneVT() *LeaseRepairResponse {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RemovedUsers = tmpContainer
+	}
+	if rhs := m.UnjoinedUsers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnjoinedUsers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2919,6 +2928,11 @@ func (m *LeaseRepairRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LockoutEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LockoutEpoch))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.SeenRemovals) > 0 {
 		for k := range m.SeenRemovals {
 			v := m.SeenRemovals[k]
@@ -2998,6 +3012,15 @@ func (m *LeaseRepairResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnjoinedUsers) > 0 {
+		for iNdEx := len(m.UnjoinedUsers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnjoinedUsers[iNdEx])
+			copy(dAtA[i:], m.UnjoinedUsers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnjoinedUsers[iNdEx])))
+			i--
+			dAtA[i] = 0x62
+		}
 	}
 	if len(m.RemovedUsers) > 0 {
 		for iNdEx := len(m.RemovedUsers) - 1; iNdEx >= 0; iNdEx-- {
@@ -3887,6 +3910,9 @@ func (m *LeaseRepairRequest) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.LockoutEpoch != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LockoutEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3908,6 +3934,12 @@ func (m *LeaseRepairResponse) SizeVT() (n int) {
 	}
 	if len(m.RemovedUsers) > 0 {
 		for _, s := range m.RemovedUsers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UnjoinedUsers) > 0 {
+		for _, s := range m.UnjoinedUsers {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -8938,6 +8970,26 @@ func (m *LeaseRepairRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SeenRemovals[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockoutEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LockoutEpoch = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9078,6 +9130,38 @@ func (m *LeaseRepairResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RemovedUsers = append(m.RemovedUsers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnjoinedUsers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnjoinedUsers = append(m.UnjoinedUsers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
