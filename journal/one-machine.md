@@ -100,3 +100,21 @@ Background devices' p99 exceeds 50 ms. In the first second of a large refresh th
 and dispatching the pushes, which share connections with the responses. The probe's p99 exceeds 50 ms in one or two seconds of a run, by up to 30 ms.
 
 A sibling that follows 76 commits and 55 messages a second takes 0.05 cores instead of 0.07, over half of it in MLS.
+
+## One disk
+
+Once the siblings and the probe read durable inboxes, about 190 stores synchronised the nodes' disk for each event. `headline.toml` on an idle machine:
+
+| Build | Probe's acknowledgement p50, ms | 3,000 groups, slowest | 150 groups, slowest |
+|---|---|---|---|
+| 169307f, whose simulator reads no inbox | 7.3; 7.3; 8.2 | 1.64; 1.49; 1.88 s | 268; 351; 248 ms |
+| 156e633, alternating with it | 90; 84; 80 | 3.64; 2.90; 2.76 s | 1,039; 996; 994 ms |
+| All directories on tmpfs | 8.2 | 1.37 s | 297 ms |
+| Idle siblings read once a second, and `Receive` batches for up to 200 ms after a write | 68 | 3.72 s | 749 ms |
+| That, with the probe's stores on tmpfs | 12.3 | 1.57 s | 943 ms |
+
+The last three rows are single runs with a derived population. Flow control was the first guess, and wrong. So was the truncation of each store's
+log once a second: a shorter run without it was as slow. Batching in `Receive` doubled the probe's delivery latency for no clear gain, and was not kept.
+
+With a local cluster, idle siblings now read once a second and the probe's stores are in memory. That removes a disturbance by the simulator, and is no gain of
+the product. The siblings still wrote 130 MB/s in the last row, against 46 MB/s for the nodes.

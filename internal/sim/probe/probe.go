@@ -34,7 +34,7 @@ const (
 // Config describes the probe's traffic.
 type Config struct {
 	Profile profile.Profile
-	// Directory receives the devices' stores.
+	// Directory receives the devices' stores. If it is empty, they are in memory.
 	Directory string
 	// GroupCount is the number of two-member groups, each of which carries one message a second.
 	GroupCount int
@@ -85,11 +85,19 @@ func newProber(ctx context.Context, config Config) (*prober, error) {
 	return p, runParallel(len(p.groups), func(index int) error { return p.createGroup(ctx, index) })
 }
 
+func (p *prober) openStore(user string) (store.Store, error) {
+	if p.Directory == "" {
+		return store.NewMemory(), nil
+	}
+	key := make([]byte, store.KeyBytes)
+	rand.Read(key)
+	return store.OpenSQLite(filepath.Join(p.Directory, user+".db"), key)
+}
+
 // startDevice enrols a user and reads its inbox until the process ends.
 func (p *prober) startDevice(ctx context.Context, index int, tlsConfig *tls.Config) error {
-	user, storeKey := "probe-"+rand.Text(), make([]byte, store.KeyBytes)
-	rand.Read(storeKey)
-	deviceStore, err := store.OpenSQLite(filepath.Join(p.Directory, user+".db"), storeKey)
+	user := "probe-" + rand.Text()
+	deviceStore, err := p.openStore(user)
 	if err != nil {
 		return err
 	}

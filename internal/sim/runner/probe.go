@@ -18,7 +18,10 @@ const (
 func (w *worker) startLatencyProbe(ctx context.Context) (err error) {
 	if w.WorkerIndex == w.Workers.Count-1 {
 		rate := min(max(int(w.Workload.Traffic.MessagesPerSecond/probeRateDivisor), minProbeRate), maxProbeRate)
-		config := probe.Config{Profile: w.profile, Directory: w.Directory, GroupCount: rate, Duration: w.Workload.Duration.Duration}
+		config := probe.Config{Profile: w.profile, GroupCount: rate, Duration: w.Workload.Duration.Duration}
+		if w.cluster == nil { // The stores would slow a local cluster's log writes. See journal/one-machine.md.
+			config.Directory = w.Directory
+		}
 		w.latencyProbe, err = probe.Start(ctx, config, w.logFile)
 	}
 	return err

@@ -103,12 +103,12 @@ func (r *revocation) routeStatus(status sibling.Status) {
 // runScenario steals the devices, reports the first at reportTime, and returns when every revocation is
 // done or has timed out. The timeout starts once healed is closed and every sibling has started.
 func (r *revocation) runScenario(ctx context.Context, reportTime time.Time, healed <-chan struct{}) {
-	r.setSiblingResources(ctx, idleCoreCount, idleNiceIncrement)
+	r.setIdleResources(ctx)
 	if !sleepUntil(ctx, reportTime.Add(-theftLeadTime)) {
 		return
 	}
-	r.setSiblingResources(ctx, r.SiblingCores, 0)
-	defer r.setSiblingResources(ctx, idleCoreCount, idleNiceIncrement)
+	r.setFullResources(ctx)
+	defer r.setIdleResources(ctx)
 	for _, s := range r.siblings {
 		s.commitCount.Store(0)
 		if s.state == workload.SiblingCold {

@@ -242,7 +242,7 @@ func (w *worker) runMeasuredPhase(ctx context.Context) error {
 	}
 	tasks.Wait()
 	for _, r := range w.revocations {
-		r.setSiblingResources(ctx, r.SiblingCores, 0)
+		r.setFullResources(ctx)
 	}
 	return ctx.Err()
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
@@ -28,6 +29,8 @@ const (
 	idleNiceIncrement = 15
 	// idleCoreCount saves waking further threads for each record. See journal/one-machine.md.
 	idleCoreCount = 1
+	// idleInboxDelay keeps the siblings from saturating the disk that they share with a local cluster.
+	idleInboxDelay = time.Second
 )
 
 // siblingDevice is a surviving device of a revoked user. Set-up runs it in the worker's process on
@@ -218,9 +221,21 @@ func (r *revocation) startSibling(ctx context.Context, s *siblingDevice) error {
 	return err
 }
 
+func (r *revocation) setIdleResources(ctx context.Context) {
+	resources := sibling.Resources{CoreCount: idleCoreCount}
+	if r.worker.cluster != nil {
+		resources.InboxDelay = idleInboxDelay
+	}
+	r.setSiblingResources(ctx, resources, idleNiceIncrement)
+}
+
+func (r *revocation) setFullResources(ctx context.Context) {
+	r.setSiblingResources(ctx, sibling.Resources{CoreCount: r.SiblingCores}, 0)
+}
+
 // setSiblingResources applies niceIncrement only with the privilege to undo it. Each sibling stands
 // for a device with cores of its own, so other users' siblings should not slow its refresh.
-func (r *revocation) setSiblingResources(ctx context.Context, coreCount, niceIncrement int) {
+func (r *revocation) setSiblingResources(ctx context.Context, resources sibling.Resources, niceIncrement int) {
 	for _, s := range r.siblings {
 		process := s.getLiveProcess()
 		if process == nil {
@@ -230,7 +245,7 @@ func (r *revocation) setSiblingResources(ctx context.Context, coreCount, niceInc
 		if priority.CanRaisePriority() {
 			err = process.SetNiceIncrement(niceIncrement)
 		}
-		if err = errors.Join(err, process.SetCoreCount(ctx, coreCount)); err != nil {
+		if err = errors.Join(err, process.SetResources(ctx, resources)); err != nil {
 			r.worker.logger.Warn("setting a sibling's cores and priority failed", "device", s.index, "error", err)
 		}
 	}

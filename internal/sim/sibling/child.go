@@ -11,7 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"runtime"
+	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/device/store"
@@ -108,6 +108,7 @@ type Service struct {
 	device  *deviceengine.Device
 	// stopConsumer returns once the inbox is empty and acknowledged.
 	stopConsumer func() error
+	inboxDelay   atomic.Int64
 }
 
 func (s *Service) serveRequests(requests io.Reader) error {
@@ -155,7 +156,8 @@ func (s *Service) startConsumer() {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() {
-		result <- observe.ConsumeInbox(ctx, s.device, func(event deviceengine.Event) { observe.RecordEvent(s.entries, event) })
+		inbox := delayedInbox{s.device, ctx, &s.inboxDelay}
+		result <- observe.ConsumeInbox(ctx, inbox, func(event deviceengine.Event) { observe.RecordEvent(s.entries, event) })
 	}()
 	s.stopConsumer = func() error {
 		cancel()
@@ -173,12 +175,6 @@ func (s *Service) watchRevocation(id deviceengine.ID) {
 	} else if s.ctx.Err() == nil {
 		slog.Error("WatchRevocation failed", "user", s.config.User, "error", err)
 	}
-}
-
-// SetCoreCount sets GOMAXPROCS.
-func (s *Service) SetCoreCount(count int, _ *bool) error {
-	runtime.GOMAXPROCS(count)
-	return nil
 }
 
 // RevokeDevice reports a stolen device.

@@ -132,9 +132,9 @@ func (p *Process) SyncState(ctx context.Context) (State, error) {
 	return callService[State](ctx, p, "SyncState", true)
 }
 
-// SetCoreCount replaces Config.CoreCount.
-func (p *Process) SetCoreCount(ctx context.Context, count int) error {
-	_, err := callService[bool](ctx, p, "SetCoreCount", count)
+// SetResources is Service.SetResources.
+func (p *Process) SetResources(ctx context.Context, resources Resources) error {
+	_, err := callService[bool](ctx, p, "SetResources", resources)
 	return err
 }
 
