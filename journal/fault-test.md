@@ -2,7 +2,7 @@
 
 ## Problem
 Seals, evictions, ledgers and the new delivery path had been tested one at a time. `audit.toml` was extended to cover them together, without
-changes to the product by its author. **The test fails, and its causes are not all fixed.**
+changes to the product by its author. **The test still fails: its last run has no violation, but 47 failed calls.**
 
 ## Schedule
 Data nodes 1 to 6 form the zones {1, 4}, {2, 5} and {3, 6}, and node 7 is a gateway. Each has 4 cores. Seven workers have 8 cores each: four for siblings and
@@ -41,10 +41,11 @@ The default of 5 min writes none. **The step from 463 to 192 is that setting, no
 | 6 | c704a34 before a rebase | 10 s | not checked | 463 | 13.4 s |
 | 7 | c704a34 | 5 min | 0 | 192 | 15.2 s |
 | 8 | a907298 before a rebase | 5 min | 0 | 68 | 13.3 s |
+| 9 | c456687 | 5 min | 0 | 47 | 12.4 s |
 
 Runs 3 to 6 recorded more attempts than the simulator normally does. In runs 5 to 7 it discarded the unsent requests of closed connections, which
-lightens the load. Run 3 quarantined segments, and run 4 had 24 failed steps. A pass also needs 95% of the offered messages: run 7 had 93%, and run 8 97%.
-The slowest lockout of runs 6 to 8 was reported as all nodes lost power for 9 s.
+lightens the load. Run 3 quarantined segments, and run 4 had 24 failed steps. A pass also needs 95% of the offered messages: run 7 had 93%, and runs 8 and 9 97%.
+The slowest lockout of runs 6 to 9 was reported as all nodes lost power for 9 s.
 
 ## The gaps
 In runs 1 and 2, all gaps cover four messages that stolen devices sent through the raw API.
@@ -80,8 +81,12 @@ A call fails after 60 s. Most failures began between seconds 45 and 75, before o
 The failed steps of run 4 were control probes so late that their sender had been revoked meanwhile. The simulator now accepts that one error.
 
 ## What remains
-- **Reconnects: 51 of the 68 failures of run 8.** The simulator reconnects a device only when it has no call in flight, and counts a failure if that
+- **One Add in run 9** lost every epoch for 60 s, in a small group that is offered about 9 commits a second and takes one or two on full links.
+- **One eviction with a sibling online**, in run 9. That sibling's first commits came 4.2 s after a report in second 96, and it lost an epoch in ten groups.
+  We did not trace the delay.
+- **Reconnects: 46 of the 47 failures of run 9.** The simulator reconnects a device only when it has no call in flight, and counts a failure if that
   takes 60 s. No request is sent. A device's calls overlap for that long if it is busy or its group stays sealed. The rule is unchanged.
 - **Segments.** A replica that lacks segments does not lead. Node 2 applied the log, deleted the records and then had to download them again
   as segments, which did not finish while the links were full. Copying for two replicas at a time did not change that. It could build them from its own records.
-- **Latency on full links.** In run 8 the probe's median was 4 s and its maximum 30 s. Its p99 was normal at second 117, where the goal is 108.
+- **Latency on full links.** In run 9 the probe's median reached 8 s and its maximum 32 s. Its p99 was normal at seconds 116 and 167, where the goals are
+  108 and 166. One lockout in that period took 5.4 s, where the goal is 3.

@@ -29,7 +29,7 @@ made it abnormal again. It was normal 4.5 s after the return. The history had no
 
 ## Full links
 
-`zone-loss.toml` at 450 Mbit/s. That was 1.4 times the mean rate of earlier builds. The same factor would now give about 390, which we have not run.
+`zone-loss.toml` at 450 Mbit/s. That was 1.4 times the mean rate of earlier builds. The same factor now gives 390, which only the last row has.
 
 | Added | Failed calls | Normal after the cut; the return | Slowest delivery | Slowest lockout; revocation |
 |---|---|---|---|---|
@@ -39,6 +39,7 @@ made it abnormal again. It was normal 4.5 s after the return. The history had no
 | All catch-up in the bulk lane. One node led nothing, for a slow disk. Not checked | 0 | Not computed | 68 s | 2.6; 4.3 s |
 | The bulk lane for only 5 s. The outage lasted 26 s, and included a revocation | 0 | 25.7; 7.8 s | 9 s | 1.6; 2.6 s |
 | A gateway's reads in the class of messages. Not kept | 0 | 6.2; 11.9 s | 16 s | 1.9; 3.3 s |
+| c456687 at **390 Mbit/s**, 1.40 times its measured mean. Seed 7421, no violation | 0 | 54.9; 34.7 s | 57 s | 2.5; 3.6 s |
 
 The goal of 5 s after the return is missed. The four remaining links have about 10 MB/s each to spare. They must send 200 MB of Raft entries before any leadership can
 go back, which takes 5 s by itself, and meanwhile feed two more gateways. The clients need about 3 s to leave them.
@@ -61,7 +62,7 @@ go back, which takes 5 s by itself, and meanwhile feed two more gateways. The cl
 
 So the first zeros probably depended on the lighter simulator, and the three runs of `zone-loss.toml` that had it (seeds 3104, 3106 and 3107) may too.
 In the failing runs the returned nodes did not get their leaderships back. We suspect that one wait for a full link exceeded 64 KiB of entries, which kept them catching up.
-The limit of 256 KiB has not been run at full size. Latency is normal 49 s after the return at best, and often not within the remaining 72 s. The roofline is about 17 s.
+At full size only the run at 390 Mbit/s has the limit of 256 KiB, so its slower recovery may have either cause. Latency is normal 49 s after the return at best, and often not within the remaining 72 s. The roofline is about 17 s.
 
 ## Bytes and cores
 
