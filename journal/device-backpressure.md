@@ -41,3 +41,9 @@ and maintenance waits until the group's records have been downloaded.
 
 A `Send` still reads its own group's backlog first, because that may hold a commit. The window cannot foresee large replies after many
 small ones, so up to 128 joins may each fetch one large record of an evicted period at once.
+
+## A stale sibling filled its own queues
+
+The revocations of `siblings.toml` ran once under the full traffic of `peak.toml`. A stale sibling finished 3,000 groups in 5.2 s, and its next `Sync`
+never returned. A goroutine dump showed all downloads waiting for queue space, and nothing else at work. Its accepted resyncs had been queued without a limit,
+each behind a backlog that was still to be downloaded. Every record that follows a missing one now has the limit of a push. The run could not be checked.

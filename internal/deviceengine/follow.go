@@ -207,7 +207,7 @@ func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) e
 		g.updateView(func(view *groupView) { view.reportedRemoval = max(view.reportedRemoval, fetched.HeadSequence) })
 	}
 	g.shareCommits(records)
-	g.enqueue(fetched.GetHeadSequence(), records...)
+	g.enqueueWithoutLimit(fetched.GetHeadSequence(), records) // A restore makes the sequences jump.
 	if len(records) == 0 && !isRefused && lastMissing < view.head {
 		// Only the index shows that a restore has ended the membership, and view may precede that.
 		if err := g.device.account.sync(ctx); err != nil {

@@ -22,8 +22,17 @@ const (
 
 func computeQueuedBytes(record *korvelv1.Record) int { return record.SizeVT() + recordOverheadBytes }
 
-// enqueue raises the head and merges records into the queue. Duplicates and any order are allowed.
+// enqueue raises the head and merges records, which are consecutive, into the queue. Duplicates are allowed.
+// Records after a missing one get the limits of pushes, or they could take the space that its download waits for.
 func (g *group) enqueue(head uint64, records ...*korvelv1.Record) {
+	if len(records) > 0 && records[0].Sequence > g.getQueuedSequence()+1 {
+		g.enqueuePush(&korvelv1.GroupUpdate{HeadSequence: head, Records: records})
+	} else {
+		g.enqueueWithoutLimit(head, records)
+	}
+}
+
+func (g *group) enqueueWithoutLimit(head uint64, records []*korvelv1.Record) {
 	g.enqueueIf(head, records, func(*korvelv1.Record) bool { return true })
 }
 
