@@ -47,3 +47,8 @@ small ones, so up to 128 joins may each fetch one large record of an evicted per
 The revocations of `siblings.toml` ran once under the full traffic of `peak.toml`. A stale sibling finished 3,000 groups in 5.2 s, and its next `Sync`
 never returned. A goroutine dump showed all downloads waiting for queue space, and nothing else at work. Its accepted resyncs had been queued without a limit,
 each behind a backlog that was still to be downloaded. Every record that follows a missing one now has the limit of a push. The run could not be checked.
+
+One machine reproduces the hang with one organization of `peak.toml`, that stale sibling and almost no other device online. The same run passes with the fix.
+
+The 5.2 s are not explained. The sibling sent its first commit 0.65 s after the report, and under a tenth of its commits in the next 2.6 s. One
+commit took 2.5 s, and the status did not change meanwhile. The remaining groups took 2 s.
