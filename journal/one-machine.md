@@ -118,3 +118,5 @@ log once a second: a shorter run without it was as slow. Batching in `Receive` d
 
 With a local cluster, idle siblings now read once a second and the probe's stores are in memory. That removes a disturbance by the simulator, and is no gain of
 the product. The siblings still wrote 130 MB/s in the last row, against 46 MB/s for the nodes.
+In three further alternating runs the medians for 3,000 groups equalled those of 169307f, at 1.4 s. The maxima and the
+smaller revocations were still slower ([figures](../docs/performance.md#revocation)).
