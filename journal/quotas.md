@@ -94,3 +94,18 @@ The last column includes other changes to the scheduler and to conflicts.
 The last row downloads 42 MB, so it is at the limit of the link. A replaced leaf whose user has a new credential costs the
 full 280 bytes. If that held for all 188,000, the download alone would exceed 60 s. Credentials change about monthly, and a thief cannot
 change a colleague's.
+
+## Larger groups still break P3
+
+The benchmark's first sizes, with a mean of about 190 members, ran again at b3f9b2d. One run each, three at a time on 32 cores:
+
+| Groups | Flood | Done |
+|---|---|---|
+| 150 | `replaced_and_padded` | 10.9 s |
+| 3,000 | `none` | 49.5 s |
+| 3,000 | `large_backlog_size_1` | 56.0 s |
+| 3,000 | `hijacked_leaves` | **73.8 s** |
+| 3,000 | `padded_leaves` | **78.6 s** |
+| 3,000 | `replaced_and_padded` | **97.6 s** |
+
+The commits alone take 47 s of the uplink (calculated), which leaves 13 s for what a flood adds. This is not fixed.
